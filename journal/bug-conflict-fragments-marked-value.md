@@ -8,6 +8,11 @@
   element, and shows one mark. A choice extends that mark.
 - **Test:** `MarkedValueTest`, over all pairs of corrections of five values.
 - **Cost:** A resized mark keeps up to 32 records. A program that removes a mark and adds a longer one still creates a new element.
-- **Open:** Of 20,000 random schedules of three authors in one quantity, 8 ended with a mark that was cut, doubled or nested in reverse
-  (`MarkedValuePropertiesTest`, expected to fail). Each has an undo or a choice, and most a splice against an older revision. Finding the
-  author's mark through tombstones and records reduced them from 38. It cannot help a deletion, which names no mark to extend.
+- **Prefixes:** "2 " before a marked 120 still replaced the marks, so a colleague's 35 got two. The editor now inserts the prefix again
+  instead (`retyped-values.spec.ts`, "a key and its marks are one edit").
+- **Three authors:** A reuse showed 42 for 842 if an undo had moved the mark's end, and a merge or another undo restored the digit there.
+  Each edit now extends the mark over such a digit (`MarkResizer.markRestoredEnds`, `MarkedValuePropertiesTest`).
+- **Failed attempt:** Leaving the end in place at an undo fixed that too, but then marked a colleague's text: 10⁰⁹ for 100⁹.
+- **Open:** Of 20,000 random schedules of three authors in one quantity, 5 end with a mark that is cut (1), doubled (1) or nested in
+  reverse (3); `MarkedValuePropertiesTest` lists them as expected to fail. Each has an undo or a choice. The first two arise in a merge that no edit has stored yet,
+  where the extension does not run.

@@ -42,7 +42,6 @@ These changes were made together, so each seed's cause is from its history and m
 | --- | --- | --- | --- |
 | C 8010316, 8212907, 8216557, 9013241 | a space is added | A join that an undo brings back, or a stored space, is concurrent with later text. | Always storing the space in the second text broke `LocalEditPropertiesTest`. |
 | C 12008614 | words fuse, in a listed conflict | The undo of a move reorders two texts that are joined to one target, after their merge was stored. | Counting only the join in effect fixed it without the stored merge. |
-| `marks` 13008295 | the undo of a redo shows the old text, in a listed conflict | Not diagnosed; a choice lies between the first undo and the redo. | None. |
 | W 8210589, 12002469 | an erased word returns, beside a listed conflict | After a split, a move and a join, the bounds of a side are in reverse order. | A span at each end of the paragraph passed only 8401357. A range over both whole parts would let a choice erase undisputed words. |
 | C 15021016 | a word that nobody wrote is shown, in a listed conflict | The undo of a choice joins two paragraphs, and then skips their text. | Separating first fixed it only for a range in one paragraph. |
 | W 125266, 9030390 | an edit and its undo change the text | The pair stores a merge, whose head then competes. | Ignoring one author's changes that cancel passed neither seed, and lost a word in 17 of 3,000 histories. |

@@ -11,8 +11,9 @@
   that of a head which has not changed it. The mark of a stored side returned in a version that had removed it (8419158, 9020281); the recorded changes now decide.
 - **Test.** `TextMarkTest`, `KnownTextFaultsTest` and the `exponents` workload.
 - **Cost.** Such a mark conflicts with a concurrent change of the adjacent word. An inverse of a splice has one to five more bytes.
-- **Equal marks (open).** Two authors added one exponent, and each undid that while still seeing the other's. A concurrent digit then lost it (`exponents` 13016867).
+- **Equal marks.** Two authors added one exponent, and each undid that while still seeing the other's. A concurrent digit then lost it (`exponents` 13016867).
   Recording at such an undo that the mark is present passed that seed, but sides then lost marks in the `marks` workload, so it was dropped.
+  Instead, a splice of a number with several equal marks records that the mark is present (`KnownTextFaultsTest.undosOfTwoEqualExponentsInventNoNumber`).
 - **Queued typing.** A splice that waited in the browser gave 20⁶ too, because a revision names only characters. A splice can now name the `marks` that its author saw,
   and the editor's do. `UnseenMarks` gives the number those marks, and lists the others as a side. `seen-state.spec.ts` shows it.
 - **Open.**

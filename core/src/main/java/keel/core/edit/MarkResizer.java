@@ -101,7 +101,8 @@ record MarkResizer(EditContext edit) {
    * {@code start} to {@code end}, from which its format has been removed.
    */
   private Markup excludeErasures(Node family, Markup range, Text text, int start, int end) {
-    BitSet erased = Markups.computeCoverage(listErasures(family, range.type()), range, text, edit.sites);
+    BitSet erased =
+        Markups.computeCoverage(listErasures(family, range.type()), range, text, edit.sites);
     erased.andNot(
         Markups.computeCoverage(Markups.listPresentAndRemoved(family), range, text, edit.sites));
     int previous = erased.previousSetBit(start - 1);
@@ -123,20 +124,27 @@ record MarkResizer(EditContext edit) {
   }
 
   /**
-   * Extends each element over an adjacent character that was its first or last, if this edit has restored or unmarked it without an erasure. An undo or a merge moves an end regardless of the characters that return.
+   * Extends each element over an adjacent character that was its first or last, if this edit has
+   * restored or unmarked it without an erasure. An undo or a merge moves an end regardless of the
+   * characters that return.
    */
   void markRestoredEnds(Node family, Text before, List<Markup> marksBefore) {
     for (Markup record : MarkResizes.listRanges(family)) {
       for (int[] key : List.of(record.first(), record.last())) {
         Markup end = Markups.copyWithRange(record, key, key);
-        if ((countCharacters(end, before) == 0 || marksBefore.stream().anyMatch(other -> Markups.shareRange(other, end, edit.sites)))
+        if ((countCharacters(end, before) == 0
+                || marksBefore.stream()
+                    .anyMatch(other -> Markups.shareRange(other, end, edit.sites)))
             && countCharacters(end, family.text) > 0
             && !Character.isSurrogate(sliceText(family.text, end).charAt(0))
             && Stream.concat(
                     family.<Markup>getList(EntryKind.MARK).stream(),
                     listErasures(family, end.type()).stream())
                 .noneMatch(other -> Markups.shareRange(other, end, edit.sites))) {
-          edit.runWithoutInverses(() -> { var _ = tryExtendElement(family, end); });
+          edit.runWithoutInverses(
+              () -> {
+                var _ = tryExtendElement(family, end);
+              });
         }
       }
     }
@@ -219,13 +227,15 @@ record MarkResizer(EditContext edit) {
                 ranges.stream().anyMatch(range -> Markups.shareRange(range, markup, edit.sites)));
   }
 
-  /** Returns the marks at {@code range} that others have removed from characters of {@code version}. */
+  /**
+   * Returns the marks at {@code range} that others have removed from characters of {@code version}.
+   */
   private Stream<Markup> streamRemoved(Node family, Markup range, Text version) {
     return Markups.listPresentAndRemoved(family).stream()
         .filter(
             markup ->
                 Markups.shareRange(markup, range, edit.sites)
-&& countCharacters(markup, version) > 0);
+                    && countCharacters(markup, version) > 0);
   }
 
   /**

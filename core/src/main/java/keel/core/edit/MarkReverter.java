@@ -69,7 +69,10 @@ final class MarkReverter {
             .toList();
     // The remainders of a needless cut would nest in the reverse order.
     overlapping.stream()
-        .filter(markup -> Markups.countCharacters(markup, family.text, edit.sites) == 0 || Markups.countCharacters(added, family.text, edit.sites) > 0)
+        .filter(
+            markup ->
+                Markups.countCharacters(markup, family.text, edit.sites) == 0
+                    || Markups.countCharacters(added, family.text, edit.sites) > 0)
         .forEach(markup -> marks.cutMarkup(family, markup, added));
     getList(removed, family).addAll(remains);
     getList(changed, family).add(new Changed(added, remains));

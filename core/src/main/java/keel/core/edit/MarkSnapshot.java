@@ -46,7 +46,9 @@ record MarkSnapshot(EditContext edit, Text text, List<Markup> marks) {
       List<MarkChange> covering =
           changes.stream().filter(each -> each.coversMark(markup, edit.sites)).toList();
       List<MarkChange> latest =
-          covering.stream().filter(each -> each.generation() == covering.getLast().generation()).toList();
+          covering.stream()
+              .filter(each -> each.generation() == covering.getLast().generation())
+              .toList();
       boolean isPresent =
           family.<Markup>getList(EntryKind.MARK).stream()
               .anyMatch(other -> Markups.shareRange(other, markup, edit.sites));
@@ -64,7 +66,10 @@ record MarkSnapshot(EditContext edit, Text text, List<Markup> marks) {
     Text word = findWord(family, key, edit.sites);
     int start = word.length() == 0 ? -1 : family.text.getRank(word.getKey(0), edit.sites);
     return TextDifference.compute(text, family.text, edit.sites).stream()
-        .anyMatch(each -> each.newIndex() <= start + word.length() && start <= each.newIndex() + each.insertCount());
+        .anyMatch(
+            each ->
+                each.newIndex() <= start + word.length()
+                    && start <= each.newIndex() + each.insertCount());
   }
 
   /** Only a site's first edit after another's can meet a mark that needs a backup. */

@@ -2,10 +2,10 @@ package keel.core.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.stream.IntStream;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import keel.core.Conflict;
 import keel.core.Id;
 import keel.core.Mark;
@@ -33,7 +33,8 @@ class MarkedValuePropertiesTest {
 
   @Test
   @ExpectedToFail(
-      value = "a merge after a choice can cut or double a mark, and a skipped redo can reverse the nesting",
+      value =
+          "a merge after a choice can cut or double a mark, and a skipped redo can reverse the nesting",
       withExceptions = AssertionError.class)
   void allDigitsStayInOneQuantityInRareSchedules() {
     FAILING_SEEDS.forEach(MarkedValuePropertiesTest::checkSeed);

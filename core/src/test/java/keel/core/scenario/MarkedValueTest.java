@@ -16,7 +16,10 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Two authors correct one marked value with the editor's requests, in all pairs of corrections. */
 class MarkedValueTest {
-  /** Types {@code keys} over a selection; {@code <} is Backspace. {@code !} is a space after a prefix, with which the editor inserts the prefix again, unmarked. */
+  /**
+   * Types {@code keys} over a selection; {@code <} is Backspace. {@code !} is a space after a
+   * prefix, with which the editor inserts the prefix again, unmarked.
+   */
   record Correction(int from, int to, String keys, boolean isMarked) {
     Correction(int from, int to, String keys) {
       this(from, to, keys, true);
