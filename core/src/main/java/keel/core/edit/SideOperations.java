@@ -17,6 +17,8 @@ import keel.core.tree.TextConflicts;
 /** Closes and reopens the hidden sides of text conflicts. Their text must have been opened. */
 final class SideOperations {
   private final EditContext edit;
+  private final List<SplicedRange> deferredRanges = new ArrayList<>(0);
+  private boolean isDeferring;
 
   SideOperations(EditContext edit) {
     this.edit = edit;
@@ -35,9 +37,27 @@ final class SideOperations {
     }
   }
 
+  /**
+   * Runs a {@code step} of an undo, whose text may equal a hidden side only until the next step.
+   */
+  void runWithoutClosing(Runnable step) {
+    isDeferring = true;
+    step.run();
+    isDeferring = false;
+  }
+
+  void closeDeferredSides() {
+    deferredRanges.forEach(this::closeEqualSides);
+    deferredRanges.clear();
+  }
+
   /** Closes each conflict at {@code range} whose hidden sides the author has just written. */
   void closeEqualSides(SplicedRange range) {
     if (!TextConflicts.mayHaveConflict(range.family())) {
+      return;
+    }
+    if (isDeferring) {
+      deferredRanges.add(range);
       return;
     }
     Node host = edit.nodes.getNode(Joins.findHost(edit.nodes, range.getFirstMember()));

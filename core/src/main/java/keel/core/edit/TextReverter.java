@@ -36,6 +36,7 @@ final class TextReverter {
 
   private final EditContext edit;
   private final TextOperations texts;
+  private final SideOperations sideOperations;
   private final MarkReverter marks;
   private final SideReverter sides;
   private final List<Reverted> reverted = new ArrayList<>();
@@ -58,6 +59,7 @@ final class TextReverter {
     this.sides = new SideReverter(edit, texts, marks, sides);
     this.edit = edit;
     this.texts = texts;
+    sideOperations = sides;
     this.marks = new MarkReverter(edit, marks);
   }
 
@@ -74,7 +76,9 @@ final class TextReverter {
       // After an earlier step, the text may have an unfinished word.
       SideRanges ranges =
           reverted.isEmpty() && isReplacement(splice) ? SideRanges.ofQuantity(edit, range) : null;
-      marks.changeText(family, () -> texts.replaceText(family, current, splice.removed()));
+      sideOperations.runWithoutClosing(
+          () ->
+              marks.changeText(family, () -> texts.replaceText(family, current, splice.removed())));
       if (ranges != null) {
         ranges.updateSides();
       }
@@ -159,6 +163,7 @@ final class TextReverter {
    * others, and shows each side whose winner has been undone.
    */
   void updateConflicts() {
+    sideOperations.closeDeferredSides();
     skippedSplices.forEach(
         (id, splices) -> {
           Node family = edit.nodes.getNode(id);
