@@ -160,6 +160,26 @@ test("column commands apply to each group under the same headings", async ({ ope
   await expectPrinted(section, "Bolt Oiled M8 20 M10 40 Bolt Dry Oiled M12 80 65");
 });
 
+for (const [notice, row] of [
+  ["merged cell", '<row><entry namest="a" nameend="b">All</entry><entry>5</entry></row>'],
+  ["reused rows", formatRow('conref="#a/r"', "")],
+] as const) {
+  test(`a column move that one group refuses for its ${notice} changes no group`, async ({
+    openImport,
+  }) => {
+    const columns = ["a", "b", "c"].map((name) => `<colspec colname="${name}"/>`).join("");
+    const section = await openImport(
+      createDita(
+        `<table><tgroup cols="3">${columns}<thead>${formatRow("", "Bolt", "Dry", "Oiled")}</thead><tbody>${row}</tbody></tgroup>` +
+          `<tgroup cols="3"><tbody>${formatRow("", "M10", "50", "40")}</tbody></tgroup></table>` +
+          formatTable(3, formatRow('id="r"', "M8", "25", "20")),
+      ),
+    );
+    await section.selectText("|Dry");
+    await expectRefusal(section, notice, () => clickAction(section.page, "Move column right"));
+  });
+}
+
 test("copy, paste and Enter put no value into a reused row, or under another heading", async ({
   openImport,
 }) => {

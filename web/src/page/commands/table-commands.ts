@@ -179,10 +179,27 @@ export function runTableAction(draft: Draft, action: TableAction): void {
 
 /** A column command applies to each `tgroup` that is read under the same headings as `table`. */
 function addTableCommand(draft: Draft, table: PageNode, command: TableCommand): void {
-  draft.addChange({ kind: "table", table: table.id, command });
-  if (!command.command.endsWith("Column")) return;
+  const groups = command.command.endsWith("Column") ? listAlignedGroups(draft.model, table) : [];
   const columnIndex = table.columns!.findIndex(({ id }) => id === command.column);
-  for (const group of listAlignedGroups(draft.model, table)) {
+  // The peer would refuse the move, or lengthen it, only in the group with the merged cell.
+  const hasMergedCell = (group: PageNode) =>
+    readGrid(draft.model, group).cells.some(
+      (cell) =>
+        cell.columnSpan > 1 &&
+        [columnIndex, columnIndex + command.offset!].some(
+          (index) => cell.columnIndex <= index && index < cell.columnIndex + cell.columnSpan,
+        ),
+    );
+  if (
+    command.command === "moveColumn" &&
+    groups.length > 0 &&
+    [table, ...groups].some(hasMergedCell)
+  ) {
+    draft.refusal = "That move would change a merged cell. Split it first.";
+    return;
+  }
+  draft.addChange({ kind: "table", table: table.id, command });
+  for (const group of groups) {
     const [row, column] = [listRows(draft.model, group)[0]?.id, group.columns![columnIndex]!.id];
     if (row)
       draft.addChange({ kind: "table", table: group.id, command: { ...command, row, column } });
