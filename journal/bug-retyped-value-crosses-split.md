@@ -8,4 +8,5 @@
   cursor last removed text (`UnseenSplits`). The editor keeps that cursor across a pause.
 - **Test:** `DelayedTypingTest` and `retyped-values.spec.ts`.
 - **Failed attempt:** Following the removed text to either side of the break cut a word ("7" and "5") where Backspace had passed the break.
+- **Regression:** An independent tester of the fix (a model) got "300 250" where the deletion had become a hidden side. The peer now checks that the text is gone.
 - **Limit:** The peer forgets its cursors when it restarts, so the erasure and the first key must reach one run of it.

@@ -140,6 +140,27 @@ test("a substep stays in its step after a refused join and a split", async ({ op
   );
 });
 
+test("a refused join divides no number that was retyped at the junction", async ({
+  openSection,
+}) => {
+  const steps = ["Stop it.", "40 bar"].map((text) => createLine("step", text));
+  const section = await openSection(createLine("procedure", "", ...steps));
+  const { page, peer } = section;
+  const { id: after, parent } = await peer.api.getNode(await peer.findNodeId("Stop it."));
+  await section.selectText("|40 bar");
+  const retypeJunction = async () => {
+    await pressKeys(page, "Backspace", "Delete", "Backspace");
+    await page.keyboard.insertText("; 5");
+  };
+  await raceQueue(section, retypeJunction, {
+    op: "insert",
+    parent: parent!,
+    after,
+    node: createLine("step", "Vent"),
+  });
+  await section.expectExport("procedure:", " step:Stop it", " step:Vent", " step:; 50 bar");
+});
+
 test("a queued step keeps its position after its sibling is indented", async ({ openSection }) => {
   const steps = ["Stop", "Close", "Open"].map((text) => createLine("step", text));
   const section = await openSection(createLine("procedure", "", ...steps));

@@ -97,10 +97,15 @@ class IntentSeparator {
     }
     head.removed = sliceRuns(removed, 0, junction - anchor.offset);
     tail.removed = sliceRuns(removed, junction - anchor.offset);
-    if (tail.removed.length === 0) return [head];
     const idempotencyKey = splice.idempotencyKey && `${splice.idempotencyKey}-tail`;
     const deletion = { text: "", source: `${source}-tail`, insertedMarks: undefined };
-    return [head, { ...tail, ...deletion, idempotencyKey }];
+    const end = removed.reduce((sum, { length }) => sum + length, anchor.offset);
+    if (end >= junction && /\s\S+$/.test(text) && /\S/.test(seen.text.charAt(end))) {
+      // The last inserted word is the start of the tail's first word.
+      this.tailRuns.push({ source, start: 0, length: text.length });
+      return head.removed.length === 0 ? [tail] : [tail, { ...head, ...deletion, idempotencyKey }];
+    }
+    return tail.removed.length === 0 ? [head] : [head, { ...tail, ...deletion, idempotencyKey }];
   }
 
   /** The peer continues a cursor where its last key went, so the tail has a cursor of its own. */

@@ -94,6 +94,7 @@ final class TextOperations {
     String cursor = splice.cursor();
     TextLocation caret =
         previous == null ? null : unseenSplits.findCaretAfterSplit(node, splice, previous);
+    Bound removed = cursor == null ? null : unseenSplits.findFirstRemoved(node, splice);
     Bound end =
         caret == null
             ? spliceText(
@@ -104,8 +105,8 @@ final class TextOperations {
                 splice.insertedMarks(),
                 splice.revision())
             : insertText(caret, splice);
-    if (cursor != null && (caret != null || splice.insert().isEmpty())) {
-      revisions.cache.cursors.setCaret(cursor, end);
+    if (cursor != null && (caret != null || removed != null)) {
+      revisions.cache.cursors.setCaret(cursor, removed == null ? end : removed);
     }
     return end;
   }

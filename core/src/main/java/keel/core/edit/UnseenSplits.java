@@ -36,6 +36,18 @@ record UnseenSplits(EditContext edit, EditRevisions revisions) {
             .noneMatch(each -> rest.contains(each.key(), edit.sites));
   }
 
+  /** Returns the first character that {@code splice} removes, if it inserts none; or null. */
+  TextOperations.@Nullable Bound findFirstRemoved(Node node, Operation.Splice splice) {
+    if (splice.deleteCount() <= 0 || !splice.insert().isEmpty()) {
+      return null;
+    }
+    Revision seen = revisions.openRevision(node, splice.revision());
+    Arguments.checkRange(seen, splice.offset(), (long) splice.offset() + splice.deleteCount());
+    Revision.Part part = seen.findPartEndingAt(splice.offset() + 1);
+    return new TextOperations.Bound(
+        part.family(), part.familyText().getKey(part.getIndex(splice.offset())));
+  }
+
   /**
    * Returns the location of {@code caret}, where the client has removed text, if {@code insertion}
    * continues there and its revision cannot name that location; or null.
@@ -51,6 +63,10 @@ record UnseenSplits(EditContext edit, EditRevisions revisions) {
     }
     Revision seen = revisions.openRevision(node, insertion.revision());
     Arguments.checkRange(seen, offset, offset);
+    Text shown = edit.nodes.getNode(caret.family()).text;
+    if (shown.getRank(caret.key(), edit.sites) < shown.getRankAfter(caret.key(), edit.sites)) {
+      return null; // The deletion is in a hidden side, so the insertion must be merged too.
+    }
     TextLocation requested = TextLocation.ofOffset(edit.nodes, seen, offset);
     TextLocation actual = TextLocation.ofKey(edit.nodes, caret.family(), caret.key());
     long host = actual.text().node();

@@ -10,6 +10,7 @@ import keel.core.Operation;
 import keel.core.SeenText;
 import keel.core.document.CachingView;
 import keel.core.document.TextComposition;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -66,6 +67,21 @@ class DelayedTypingTest {
     assertThat(peer.describeConflicts()).isEmpty();
   }
 
+  @Test
+  void keysAfterAHiddenDeletionStayOutOfTheSecondPart() {
+    Peer peer = Scenario.createPeers("R(t'Set it to 250. Check oil.')", 1).getFirst();
+    Client client = new Client(peer, "Set it to 250".length());
+    peer.splitText("t", " 250", "u");
+    List<SeenText.SeenRun> runs = new ArrayList<>(client.characters);
+    client.sendSplice(new SeenText("Set it to 250. Check oil.", List.copyOf(runs)), 9, 4, "");
+    runs.subList(9, 13).clear();
+
+    client.sendSplice(new SeenText("Set it to. Check oil.", runs), 9, 0, " 300");
+    assertThat(readParagraphs(peer)).doesNotContain("300 250");
+    assertThat(peer.document.listConflicts().stream().flatMap(each -> each.sides().stream()))
+        .anyMatch(side -> side.value().contains("300"));
+  }
+
   static String readParagraphs(Peer peer) {
     List<Id> paragraphs = peer.document.getChildren(peer.getId("R"));
     return String.join(
@@ -97,11 +113,7 @@ class DelayedTypingTest {
       offset -= deleteCount;
       List<SeenText.SeenRun> before = listCharacters();
       SeenText seen = new SeenText(text.toString(), List.copyOf(characters));
-      Id edit =
-          peer.apply(
-              new Operation.Splice(
-                  peer.getId("t"), offset, deleteCount, insert, "seen", "cursor", null, List.of()),
-              new Operation.Base(null, Map.of("seen", seen)));
+      Id edit = sendSplice(seen, offset, deleteCount, insert);
       text.replace(offset, offset + deleteCount, insert);
       if (insert.isEmpty()) {
         characters.remove(offset);
@@ -111,6 +123,13 @@ class DelayedTypingTest {
             listCharacters().stream().filter(run -> !before.contains(run)).findAny().orElseThrow());
       }
       return edit;
+    }
+
+    Id sendSplice(SeenText seen, int from, int deleteCount, String insert) {
+      return peer.apply(
+          new Operation.Splice(
+              peer.getId("t"), from, deleteCount, insert, "seen", "cursor", null, List.of()),
+          new Operation.Base(null, Map.of("seen", seen)));
     }
 
     private List<SeenText.SeenRun> listCharacters() {
