@@ -177,7 +177,12 @@ final class TextReverter {
             if (redoneFamilies.contains(id)) {
               // The redo has hidden a side for this splice, so that side is shown again.
               Inverse.RevertSplice undone =
-                  new Inverse.RevertSplice(id, splice.inserted(), splice.removed(), null, null);
+                  new Inverse.RevertSplice(
+                      id,
+                      /* removed= */ splice.inserted(),
+                      /* inserted= */ splice.removed(),
+                      null,
+                      null);
               edit.runWithoutInverses(() -> sides.promoteSide(family, undone));
             }
           }
