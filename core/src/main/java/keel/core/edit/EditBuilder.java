@@ -174,8 +174,11 @@ public final class EditBuilder {
       case Operation.Delete delete -> deletes.deleteNode(getActiveNode(delete.node()));
       case Operation.Restore restore -> {
         Node node = getActiveNode(restore.node());
+        List<Id> restoredEntries =
+            new MergedCells(edit, workspace.view()).listRestoredEntries(node);
         moves.restoreNode(node);
         moves.confirmPosition(node);
+        restoreSpanRows(restoredEntries);
       }
       case Operation.Relabel relabel ->
           values.setLabel(
@@ -379,6 +382,10 @@ public final class EditBuilder {
         moves.confirmPosition(edit.nodes.getNode(inverse.node()));
       }
     }
+    restoreSpanRows(restoredEntries);
+  }
+
+  private void restoreSpanRows(List<Id> restoredEntries) {
     RestoredSpans.restoreRows(
             workspace.view(), restoredEntries, change -> applyOperation("", change))
         .forEach(entry -> edit.reportSkipped(edit.sites.pack(entry)));

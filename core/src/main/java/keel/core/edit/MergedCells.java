@@ -47,6 +47,17 @@ record MergedCells(EditContext edit, DocumentView view) {
         .toList();
   }
 
+  /**
+   * Returns {@code node}, which is yet to be restored, if it is a deleted entry of a visible row.
+   */
+  List<Id> listRestoredEntries(Node node) {
+    if (!node.type.equals("entry") || node.state.isVisible()) {
+      return List.of();
+    }
+    Node row = edit.nodes.getParent(node);
+    return row != null && row.state.isVisible() ? List.of(edit.sites.unpack(node.id)) : List.of();
+  }
+
   /** Returns whether {@code inverses} would drop or duplicate the value of a merged cell. */
   boolean wouldDropOrDuplicateValue(List<Inverse> inverses) {
     return wouldSeparateColumns(inverses) || wouldRestoreCopyBesideSource(inverses);

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import keel.core.Id;
 import keel.core.NodeView;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Rows change while the column of a merged cell is deleted. See {@link TableTest} for the notation.
@@ -56,6 +58,38 @@ class RestoredSpanTest {
     invertEdit(deletion, true);
     assertThat(renderGrid(peer)).contains("bolt 50[3x1] x");
     assertThat(getEntry(peer, 1, 1)).isEqualTo(entry);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoreDividesTheCellAroundAnInsertedRow(boolean isRevert) {
+    peer.apply(new Operation.Delete(entry));
+    applyPlan(peer, planner -> planner.planInsertRow(2));
+    String deletedGrid = renderGrid(peer);
+    String expected = "title _ _|bolt 50 x|_ _ _|nut 50[2x1] y|stud z|pin _ _";
+
+    Id restore = peer.apply(new Operation.Restore(entry));
+    assertThat(renderGrid(peer)).isEqualTo(expected);
+    Id undo = invertEdit(restore, isRevert);
+    assertThat(renderGrid(peer)).isEqualTo(deletedGrid);
+    invertEdit(undo, isRevert);
+    assertThat(renderGrid(peer)).isEqualTo(expected);
+  }
+
+  /** See journal/bug-restored-span-loses-rows.md. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void undoConcurrentWithARowInsertKeepsTheRowsOrListsAConflict() {
+    Id deletion = deleteColumn(false);
+    Peer other = new Peer(Map.of(), 5);
+    other.receiveEdits(peer.log);
+    applyPlan(other, planner -> planner.planInsertRow(2));
+    peer.undoEdit(deletion);
+    Peer.synchronize(List.of(peer, other));
+    assertThat(peer)
+        .satisfiesAnyOf(
+            merged -> assertThat(renderGrid(merged)).contains("nut 50[2x1] y"),
+            merged -> assertThat(merged.describeConflicts()).isNotEmpty());
   }
 
   @Test
