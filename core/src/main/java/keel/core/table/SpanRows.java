@@ -81,6 +81,21 @@ final class SpanRows {
     return Stream.of(MERGED, SPANNED_BY, INSERTED_IN).anyMatch(prefix -> hasPrefix(row, prefix));
   }
 
+  /** Returns the ids of the spans that {@code row} was pinned to or inserted into. */
+  static Stream<String> streamSpanIds(NodeView row) {
+    return row.attributes().keySet().stream()
+        .<String>mapMulti(
+            (name, spanIds) -> {
+              Matcher pin = PIN_NAME.matcher(name);
+              if (pin.matches()) {
+                spanIds.accept(pin.group(1));
+              } else if (name.startsWith(INSERTED_IN) && !name.equals(INSERTED_IN_NONE)) {
+                spanIds.accept(name.substring(INSERTED_IN.length()));
+              }
+            })
+        .distinct();
+  }
+
   static boolean hasPins(SourceRow row) {
     return namesAnySpan(row.node())
         || row.entries().stream().anyMatch(entry -> hasPinnedRows(entry.node()));

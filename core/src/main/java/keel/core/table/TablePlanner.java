@@ -232,6 +232,7 @@ public final class TablePlanner {
     operations.addAll(
         SpanWitnesses.markSeparatedCopies(
             rows.stream().skip(rowIndex).limit(1).flatMap(row -> row.cells().stream())));
+    operations.addAll(RestoredSpans.markDividedSpans(source.rows, rowIndex));
     return new TablePlan(
         tablePins.isSpanned(rowIndex) ? tablePins.pinColumns(rowIndex) : List.of(), operations);
   }

@@ -23,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Rows change while the column of a merged cell is deleted. See {@link TableTest} for the notation.
@@ -76,9 +75,16 @@ class RestoredSpanTest {
     assertThat(renderGrid(peer)).isEqualTo(expected);
   }
 
-  /** See journal/bug-restored-span-loses-rows.md. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
+  void rowInsertIntoADeletedCellCanBeUndoneAfterTheRestore() {
+    Id deletion = deleteColumn(false);
+    Id insert = applyPlan(peer, planner -> planner.planInsertRow(2));
+    invertEdit(deletion, false);
+    invertEdit(insert, false);
+    assertThat(renderGrid(peer)).contains("bolt 50 x|nut 50[2x1] y");
+  }
+
+  @Test
   void undoConcurrentWithARowInsertKeepsTheRowsOrListsAConflict() {
     Id deletion = deleteColumn(false);
     Peer other = new Peer(Map.of(), 5);
