@@ -9,4 +9,4 @@
 - **Tests.** `ConflictChoiceTest` and `FormatTwoEditsTest`.
 - **Cost.** Two more steps in an edit that stores merged marks.
 - **Open, with no attempt.** The revert of a splice against an old `revision` does not show the side that it hid; the conflict stays listed (expected failure in `ConflictChoiceTest`).
-  That copy of the checker still had a wrong mark in 2 of 2,000 `marks` histories, and an added space in 1 of 2,000 `traced_characters` histories; those have no test.
+  That copy of the checker still had a wrong mark in 2 of 2,000 `marks` histories, and an added space in 1 of 2,000 `traced_characters` histories; see [the mark](bug-reverted-revert-drops-mark.md) and [the space](bug-reverted-choice-adds-space.md).

@@ -9,6 +9,7 @@ import keel.core.Operation;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No merge, undo or resolution shows a quantity that nobody wrote. */
 class QuantityMergeTest {
@@ -322,5 +323,17 @@ class QuantityMergeTest {
     second.apply(new Operation.Dismiss(conflict));
     assertThat(mergeText()).isEqualTo("Set it to 55 Nm.");
     assertThat(chooseOnlyHiddenSide()).isEqualTo("Set it to 60 Nm.");
+  }
+
+  /** See journal/bug-two-word-unit-merges.md. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void changesOfANumberAndTheSecondWordOfItsUnitConflict() {
+    createPeers("Tighten to 50 lbf ft now.");
+    first.replaceText("t", "50", "55");
+    second.replaceText("t", "ft", "in");
+
+    assertThat(mergeText()).containsAnyOf("55 lbf ft", "50 lbf in");
+    assertThat(first.describeConflicts()).containsExactly("concurrent_text:t");
   }
 }

@@ -1,0 +1,122 @@
+package keel.core.scenario;
+
+import static keel.core.scenario.TableTest.applyPlan;
+import static keel.core.scenario.TableTest.createEntry;
+import static keel.core.scenario.TableTest.createNode;
+import static keel.core.scenario.TableTest.createRow;
+import static keel.core.scenario.TableTest.insertRoot;
+import static keel.core.scenario.TableTest.renderGrid;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import keel.core.Id;
+import keel.core.Operation;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Open faults of reverts that are planned from the history. */
+class KnownRevertFaultsTest {
+  /** See journal/bug-reverted-revert-drops-mark.md. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void revertOfARevertedStaleSpliceKeepsTheMarks() {
+    List<Peer> peers = Scenario.createPeers("R(t'5p93k26pu3 qg')", 2);
+    Peer first = peers.getFirst();
+    Peer second = peers.getLast();
+    String revision = first.getRevision("t");
+    second.clockMillis += 1000;
+    second.replaceText("t", "5p", "4g9");
+    second.addMark("t", "4", "superscript");
+    first.replaceText("t", "2", "7");
+    first.receiveEdits(second.log);
+    second.clockMillis += 1000;
+    second.spliceText("t", 10, 1, "n");
+    Id revert =
+        first.revertEdits(
+            first.apply(new Operation.Splice(first.getId("t"), 8, 1, " anw", revision)));
+    first.receiveEdits(second.log);
+    List<String> expected = first.describeMarks("t");
+    first.revertEdits(revert);
+
+    assertThat(first.describeMarks("t")).as(first.getText("t")).isEqualTo(expected);
+  }
+
+  /** See journal/bug-reverted-choice-adds-space.md. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void revertOfAChoiceAddsNoSpace() {
+    List<Peer> peers = Scenario.createPeers("R(t'Set 12' u'5 bar now')", 2);
+    Peer first = peers.getFirst();
+    first.clockMillis += 1000;
+    first.joinText("u", "t");
+    peers.getLast().replaceText("u", "bar ", "");
+    Peer.synchronize(peers);
+    String expected = first.renderTree();
+    first.revertEdits(
+        first.apply(new Operation.Resolve(first.document.listConflicts().getFirst().id(), 1)));
+
+    assertThat(first.renderTree()).isEqualTo(expected);
+  }
+
+  /** See journal/bug-reverted-move-retains-deleted-section.md. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void revertOfAMoveRetainsNoDeletedSectionWithoutAConflict() {
+    List<Peer> peers = Scenario.createPeers("R(S(a b) D(c))", 2);
+    Id move = peers.getFirst().moveNode("a", "D", 0);
+    peers.getLast().deleteNode("S");
+    Peer.synchronize(peers);
+    peers.getFirst().revertEdits(move);
+
+    assertThat(peers.getFirst())
+        .satisfiesAnyOf(
+            peer -> assertThat(peer.renderTree()).doesNotContain("S"),
+            peer -> assertThat(peer.describeConflicts()).isNotEmpty());
+  }
+
+  /** See journal/bug-redone-column-deletion-loses-heading.md. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void redoAndConcurrentRevertLeaveNoColumnWithoutItsHeading() {
+    assertColumnHasHeading(false);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void redoAndConcurrentRevertLeaveNoCopiedValueWithoutItsHeading() {
+    assertColumnHasHeading(true);
+  }
+
+  private static void assertColumnHasHeading(boolean insertsRow) {
+    Peer first = new Peer(Map.of(), 0);
+    Peer second = new Peer(Map.of(), 1);
+    insertRoot(
+        first,
+        createNode(
+            "table",
+            Map.of(),
+            createRow("Bolt", "Torque", "Class"),
+            createNode(
+                "row",
+                Map.of(),
+                createEntry("M10", Map.of()),
+                createEntry("50", Map.of("morerows", "1")),
+                createEntry("a", Map.of())),
+            createRow("M11", "b")));
+    Id deletion = applyPlan(first, planner -> planner.planDeleteColumn(1));
+    second.receiveEdits(first.log);
+    first.undoEdit(first.undoEdit(deletion));
+    second.clockMillis += 1000;
+    if (insertsRow) {
+      applyPlan(second, planner -> planner.planInsertRow(2));
+    }
+    second.revertEdits(deletion);
+    Peer.synchronize(List.of(first, second));
+
+    assertThat(first)
+        .satisfiesAnyOf(
+            peer -> assertThat(renderGrid(peer)).containsAnyOf("Bolt Class|", "Bolt Torque Class|"),
+            peer -> assertThat(peer.describeConflicts()).isNotEmpty());
+  }
+}
