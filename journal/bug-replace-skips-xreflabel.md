@@ -5,3 +5,5 @@
 - **Cause:** `navtitle` was the only attribute that `PrintedReplacement` changed.
 - **Fix:** It also changes the `xreflabel` of nodes and marks.
 - **Test:** `PrintedReplacementTest.replacesReferenceLabels`.
+- **Failed attempt:** Rewriting only the changed mark erased the conditions of nested phrases, as an independent tester of the fixes (a model) found.
+  Overlapping marks of its type are now rewritten too (`replacedReferenceLabelKeepsNestedConditions`).

@@ -55,6 +55,26 @@ class PrintedReplacementTest {
         .doesNotContain("P-40");
   }
 
+  @Test
+  void replacedReferenceLabelKeepsNestedConditions(@TempDir Path directory) throws IOException {
+    Document document =
+        SourceFixture.importSources(
+            directory,
+            "a.xml",
+            """
+            <article xmlns='http://docbook.org/ns/docbook' version='5.0'><title>Pumps</title>
+            <para><phrase arch='x'>Set <phrase xml:id='c' xreflabel='Valve P-40'>to
+            <phrase condition='tug'>25</phrase> <phrase condition='ferry'>40</phrase> bar</phrase>
+            <phrase condition='cold'>slowly</phrase></phrase>.</para>
+            <para>See <xref linkend='c'/>.</para></article>
+            """);
+    String expected = SourceFixture.printText(document).replace("P-40", "P-60");
+
+    replacePartNumber(document, 1);
+
+    assertThat(SourceFixture.printText(document)).isEqualTo(expected);
+  }
+
   private static void replacePartNumber(Document document, int expectedCount) {
     PrintedReplacement replacement =
         new PrintedReplacement(

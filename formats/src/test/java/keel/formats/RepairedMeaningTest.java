@@ -230,6 +230,7 @@ class RepairedMeaningTest {
     "Pub _newline, 1 25",
     "asciidoc-br, 1 25",
     "linebreak, 1 25",
+    "normal-line-break, 1 25",
     "Pub _font, 125",
     "Pub _nolinebreak, 125"
   })

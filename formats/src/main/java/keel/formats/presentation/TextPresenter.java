@@ -25,7 +25,7 @@ final class TextPresenter {
   private static final String UNIT_ATTRIBUTE = "quantityUnitOfMeasure";
   private static final Pattern BREAK_NAME =
       Pattern.compile(
-          "(?i)(\\S+ +)?(([\\w.]*[-_])?(br|lb|new(line|page|column))|(?!_?no)[\\w.-]*break)(\\s|$)");
+          "(?i)(\\S+ +)?(([\\w.]*[-_])?(br|lb|new(line|page|column))|(?!_?non?[-_]?(line|page|column)?[-_]?break)[\\w.-]*break)(\\s|$)");
 
   private final ManualTree tree;
   private final ReferencePresenter references;

@@ -132,14 +132,15 @@ public record PrintedReplacement(Presenter presenter, Replacement replacement)
                   node.state()),
               operations);
     }
-    for (Mark mark : node.marks()) {
-      if (!replaceInMark(mark).equals(mark)) {
-        operations.add(
-            new Operation.RemoveMark(node.id(), mark.from(), mark.to(), mark.type(), null));
-        operations.add(
-            new Operation.AddMark(
-                node.id(), replaceInMark(changedObjects.getOrDefault(mark, mark)), null));
-      }
+    List<Mark> rewritten = listRewrittenMarks(node.marks());
+    for (Mark mark : rewritten.reversed()) {
+      operations.add(
+          new Operation.RemoveMark(node.id(), mark.from(), mark.to(), mark.type(), null));
+    }
+    for (Mark mark : rewritten) {
+      operations.add(
+          new Operation.AddMark(
+              node.id(), replaceInMark(changedObjects.getOrDefault(mark, mark)), null));
     }
     listPartsDescending(listTextMatches(node)).forEach(part -> part.planSplice(node, operations));
     return operations;
@@ -228,6 +229,28 @@ public record PrintedReplacement(Presenter presenter, Replacement replacement)
         && Titles.computeLabel(
                 presenter.presentNode(getPresentedNode(node), true).title().formatPrinted())
             .equals(Titles.computeLabel(title));
+  }
+
+  /** Removing a changed mark also cuts the overlapping marks of its type. */
+  private List<Mark> listRewrittenMarks(List<Mark> marks) {
+    List<Mark> changed = marks.stream().filter(mark -> !replaceInMark(mark).equals(mark)).toList();
+    while (true) {
+      List<Mark> known = changed;
+      changed =
+          marks.stream()
+              .filter(
+                  mark ->
+                      known.stream()
+                          .anyMatch(
+                              other ->
+                                  other.type().equals(mark.type())
+                                      && other.from() < mark.to()
+                                      && mark.from() < other.to()))
+              .toList();
+      if (changed.size() == known.size()) {
+        return changed;
+      }
+    }
   }
 
   private Mark replaceInMark(Mark mark) {
