@@ -8,3 +8,5 @@
 - **Limit:** Changes on the same peer count as seen, because the editor can send a version that lacks its own last keys.
 - **Failed attempt:** Counting any unseen change that touched the word gave "12 5" for 125 after the word before it was deleted.
   An independent tester of the fixes (a model) found that.
+- **Open:** After an unseen undo and redo or an equal correction, the seen word is rebuilt wrongly and gets a needless space. A second tester (a model)
+  counted 32 wrong results in 1,500 aimed cases, against 709 without the fix. `redoneChangeDoesNotSeparateTheWord` is expected to fail.

@@ -6,3 +6,4 @@
 - **Fix.** A hyphen or en dash does both, but not in a range.
 - **Test.** `ReplacementTest.wholeWordsExcludePartsOfNumbersWithADash`.
 - **Regression.** A tester of the fix (a model) found that its first version skipped the 30 of "20°–30°" (`wholeWordsIncludeANumberAfterADashThatSeparates`).
+- **Later find:** An independent tester of the fixes (a model) found `0–¾` and `½"-¾"` skipped, and `Min:–5` matched (`wholeWordsTellARangeOfFractionsFromASign`).

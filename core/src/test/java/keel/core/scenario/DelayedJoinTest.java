@@ -10,6 +10,7 @@ import keel.core.Operation;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A join that names its author's version forms no word that the author did not see. */
 class DelayedJoinTest {
@@ -74,6 +75,23 @@ class DelayedJoinTest {
     joinText(peers.getLast(), version);
 
     assertThat(peers.getLast().getText("a")).isEqualTo("Use 125 Nm");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-delayed-join-fuses-numbers.md",
+      withExceptions = AssertionError.class)
+  void redoneChangeDoesNotSeparateTheWord() {
+    List<Peer> peers = Scenario.createPeers("P(a'Use 12' b'56 Nm')", 2);
+    Id change = peers.getFirst().replaceText("b", "56", "88");
+    Peer.synchronize(peers);
+    List<Id> version = readVersion(peers.getLast());
+    peers.getFirst().undoEdit(peers.getFirst().undoEdit(change));
+    Peer.synchronize(peers);
+
+    joinText(peers.getLast(), version);
+
+    assertThat(peers.getLast().getText("a")).isEqualTo("Use 1288 Nm");
   }
 
   private static Id joinText(Peer peer, List<Id> version) {

@@ -80,6 +80,18 @@ class ReplacementTest {
   }
 
   @Test
+  void wholeWordsTellARangeOfFractionsFromASign() {
+    assertThat(
+            new Replacement("¾", "½", true, true)
+                .listMatches("0–¾ turn, ½\"-¾\", 10-¾")
+                .toIntArray())
+        .containsExactly(2, 13);
+    assertThat(
+            new Replacement("5", "6", true, true).listMatches("–20…–5, “–5”, Min:–5").toIntArray())
+        .isEmpty();
+  }
+
+  @Test
   void marksInsideAnOccurrenceStay() {
     peer.insertNode("M", 0, "p'5 x 106, see Annex C, 75'");
     peer.addMark("p", "6", "superscript");
