@@ -156,6 +156,17 @@ export function explainConflict(
           ],
         };
       }
+      if (sides[0]!.action === "edit" && sides[1]!.action === "move") {
+        return {
+          headline: "A row lacks the value of its merged cell",
+          outcome: "The cell was copied into a row that was moved at the same time.",
+          sides: [
+            { deed: `made the copy ${quoteTitle(sides[0]!.target)}` },
+            { deed: `left the row ${quoteTitle(sides[1]!.target)} without it` },
+          ],
+          resolutions: [{ label: "Keep as it is", operations: [] }],
+        };
+      }
       if (sides[0]!.action === "edit" && sides[1]!.action === "split") {
         return {
           headline: "A copy of a merged cell lacks a change",

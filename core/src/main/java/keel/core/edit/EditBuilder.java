@@ -362,6 +362,10 @@ public final class EditBuilder {
               || (id.site() == undone.site() && id.counter() <= undone.counter())
               || (name != null && (name.equals(author) || name.equals(undoneAuthor)));
         };
+    if (new MergedCells(edit, workspace.view()).wouldDeleteChangedCopy(inverses)) {
+      edit.reportSkipped(inverses.getFirst().node());
+      return;
+    }
     CopiedCellReverter copiedCells = new CopiedCellReverter(edit, workspace.view(), inverses);
     applyInverses(inverses);
     copiedCells.reportOutdatedCopies();

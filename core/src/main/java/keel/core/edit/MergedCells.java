@@ -37,6 +37,20 @@ record MergedCells(EditContext edit, DocumentView view) {
     return List.of();
   }
 
+  /** Returns whether {@code inverses} undo a move, and delete a copy that has changed since. */
+  boolean wouldDeleteChangedCopy(List<Inverse> inverses) {
+    // A redo of several edits may itself contain the change of the copy.
+    boolean hasSplice = inverses.stream().anyMatch(Inverse.RevertSplice.class::isInstance);
+    return inverses.stream().anyMatch(Inverse.RevertMove.class::isInstance)
+        && inverses.stream()
+            .filter(
+                inverse ->
+                    inverse instanceof Inverse.DeleteNode
+                        || (inverse instanceof Inverse.RepeatDelete && !hasSplice))
+            .anyMatch(
+                inverse -> RowCopies.isChangedCopy(edit.nodes, edit.nodes.getNode(inverse.node())));
+  }
+
   /** Returns the deleted entries that {@code inverses}, which are yet to be applied, restore. */
   List<Id> listRestoredEntries(List<Inverse> inverses) {
     return inverses.stream()

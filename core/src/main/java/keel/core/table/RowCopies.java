@@ -1,7 +1,9 @@
 package keel.core.table;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import keel.core.ArchiveUnavailableException;
 import keel.core.Conflict;
 import keel.core.Id;
 import keel.core.InvalidOperationException;
@@ -106,6 +108,9 @@ public final class RowCopies {
     if (source == null) {
       source = row.findChangedCopyAbove(nodes.getOwner(node.placement));
     }
+    if (source == null && isAtMovedRow(nodes, node)) {
+      source = row.findChangedSiblingCopy();
+    }
     if (source == null
         || !row.copies.listCompetingCopies(row.entry, row.entries).isEmpty()
         || row.copies.listRedundantCopies(row.entries).contains(row.entry)
@@ -135,6 +140,138 @@ public final class RowCopies {
       }
     }
     return null;
+  }
+
+  /** Returns whether {@code node} is a visible copy that has changed since its creation. */
+  public static boolean isChangedCopy(NodeSource nodes, Node node) {
+    if (!isVisibleCopy(node)) {
+      return false;
+    }
+    RowCopies row = new RowCopies(nodes, node);
+    return !row.copies
+        .hashContent(row.entry)
+        .equals(row.entry.attributes().get(EntryCopies.COPY_HASH));
+  }
+
+  /**
+   * Returns a side for the shown copy {@code node} and one for a row that lacks its value: one
+   * author copied the entry for the remaining rows into a row that another moved away.
+   */
+  public static List<Conflict.Side> listUncoveredRowSides(NodeSource nodes, Node node) {
+    if (!isVisibleCopy(node) || !isAtMovedRow(nodes, node)) {
+      return List.of();
+    }
+    RowCopies row = new RowCopies(nodes, node);
+    if (row.entries.stream().filter(row::hasSameSpan).count() < 2
+        || row.copies.listRedundantCopies(row.entries).contains(row.entry)) {
+      return List.of();
+    }
+    Id uncovered = row.findUncoveredRow();
+    return uncovered == null
+        ? List.of()
+        : List.of(
+            new Conflict.Side(Conflict.Action.EDIT, row.entry.id(), null, row.entry.id()),
+            new Conflict.Side(Conflict.Action.MOVE, row.entry.id(), null, uncovered));
+  }
+
+  /** A move puts its copies into the moved row, or into the row after that. */
+  private static boolean isAtMovedRow(NodeSource nodes, Node copy) {
+    Node row = nodes.getOwner(copy.placement);
+    return hasAttribute(row, SpanRows.MOVED::equals)
+        || (nodes.getParent(row) != null
+            && hasAttribute(ChildLists.findListedSibling(nodes, row, -1), SpanRows.MOVED::equals));
+  }
+
+  private static boolean hasAttribute(@Nullable Node node, Predicate<String> isName) {
+    if (node != null) {
+      for (Entry stored : node.getEntries()) {
+        if (stored instanceof Entry.Value value && isName.test(value.name())) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Returns a copy of the span with neither the initial nor the current content of the entry. */
+  private @Nullable NodeView findChangedSiblingCopy() {
+    String currentHash = copies.hashContent(entry);
+    for (Node row : listSpanRows()) {
+      for (Id id : listChildren(NodeViews.createView(nodes, row))) {
+        NodeView other = readNode(id);
+        if (EntryCopies.isCopy(other) && hasSameSpan(other)) {
+          String hash = copies.hashContent(other);
+          if (!hash.equals(currentHash)
+              && !hash.equals(entry.attributes().get(EntryCopies.COPY_HASH))) {
+            return other;
+          }
+        }
+      }
+    }
+    return null;
+  }
+
+  /** Returns a row that starts a run of the span's rows, and has no entry in the span's column. */
+  private @Nullable Id findUncoveredRow() {
+    String column = entry.attributes().getOrDefault(TableAttributes.COLUMN, "");
+    long previousId = PackedIds.NONE;
+    for (Node row : listSpanRows()) {
+      NodeView view = NodeViews.createView(nodes, row);
+      Node above = ChildLists.findListedSibling(nodes, row, -1);
+      if ((above == null || above.id != previousId)
+          && listChildren(view).stream()
+              .map(this::readNode)
+              .noneMatch(
+                  other ->
+                      hasSameSpan(other)
+                          || column.equals(other.attributes().get(TableAttributes.COLUMN)))
+          && (above == null
+              || listChildren(NodeViews.createView(nodes, above)).stream()
+                  .map(this::readNode)
+                  .noneMatch(this::hasSameSpan))) {
+        return view.id();
+      }
+      previousId = row.id;
+    }
+    return null;
+  }
+
+  private boolean hasSameSpan(NodeView other) {
+    return SpanIds.getSpanId(other).equals(SpanIds.getSpanId(entry));
+  }
+
+  /** Returns the visible rows that name the span, in the groups of the entry and of its source. */
+  private List<Node> listSpanRows() {
+    String spanId = SpanIds.getSpanId(entry);
+    String pinInfix = "-" + spanId + "-";
+    String insertedIn = SpanRows.INSERTED_IN + spanId;
+    Predicate<String> namesSpan = name -> name.contains(pinInfix) || name.equals(insertedIn);
+    List<Node> rows = new ArrayList<>();
+    long previousGroupId = PackedIds.NONE;
+    for (String entryId : List.of(entry.id().toString(), EntryCopies.getSourceId(entry))) {
+      Node group = findGroup(Id.parse(entryId));
+      if (group != null && group.id != previousGroupId) {
+        previousGroupId = group.id;
+        for (int index = 0; index < group.getChildCount(); index++) {
+          Node row = nodes.findVisibleNode(group.getChild(index));
+          if (row != null && hasAttribute(row, namesSpan)) {
+            rows.add(row);
+          }
+        }
+      }
+    }
+    return rows;
+  }
+
+  /** Returns the visible parent of the row of {@code entryId}, or null. */
+  private @Nullable Node findGroup(@Nullable Id entryId) {
+    try {
+      Id rowId = entryId == null ? null : readNode(entryId).parent();
+      Id groupId = rowId == null ? null : readNode(rowId).parent();
+      return groupId == null ? null : nodes.findVisibleNode(nodes.sites.pack(groupId));
+    } catch (ArchiveUnavailableException | InvalidOperationException e) {
+      return null; // The source is not fetched yet, or the copy was imported from another manual.
+    }
   }
 
   private boolean matchesInSubtree(NodeView root, Predicate<Node> test) {

@@ -74,6 +74,9 @@ public final class ConflictFinder {
       if (copies.isEmpty()) {
         copies = RowCopies.listOutdatedCopySides(nodes, node, source -> hasLateEdit(nodes, source));
       }
+      if (copies.isEmpty()) {
+        copies = RowCopies.listUncoveredRowSides(nodes, node);
+      }
       if (!copies.isEmpty()) {
         finder.addConflict(Conflict.Kind.CONCURRENT_SPLIT, copies);
       }

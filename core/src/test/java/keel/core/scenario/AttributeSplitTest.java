@@ -149,4 +149,21 @@ class AttributeSplitTest {
         .editOffline(peer -> peer.restoreNode("b"))
         .assertConflicts("concurrent_split:a");
   }
+
+  /** See journal/bug-open-tree-faults.md. */
+  @Test
+  @ExpectedToFail(
+      value = "a resolution closes the conflict whichever value its author saw",
+      withExceptions = AssertionError.class)
+  void correctionDuringAResolutionIsListed() {
+    List<Peer> peers = Scenario.createPeers(TREE, 2);
+    Peer resolver = peers.getFirst();
+    resolver.splitText("a", "Flush", "t");
+    peers.getLast().setAttribute("a", "condition", "diesel");
+    Peer.synchronize(peers);
+    resolver.apply(new Operation.Resolve(resolver.document.listConflicts().getFirst().id(), 1));
+    peers.getLast().setAttribute("a", "condition", "steam");
+    Peer.synchronize(peers);
+    assertThat(resolver.describeConflicts()).containsExactly("concurrent_split:a");
+  }
 }

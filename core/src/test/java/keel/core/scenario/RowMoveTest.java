@@ -197,4 +197,53 @@ class RowMoveTest {
             .editOffline(peer -> applyPlan(peer, planner -> planner.planDeleteColumn(1))),
         "title _|bolt x|nut y|pin _|stud z");
   }
+
+  @ParameterizedTest
+  @CsvSource({"3, 4, true", "3, 4, false", "4, 2, true"})
+  void changeOfASiblingCopyIsListed(int rowIndex, int previousIndex, boolean isDeletion) {
+    new Scenario(MergedCellTest::insertTable)
+        .editOffline(peer -> peer.apply(createMove(peer, rowIndex, previousIndex)))
+        .editOffline(
+            peer -> {
+              if (isDeletion) {
+                applyPlan(peer, planner -> planner.planDeleteRow(1));
+              } else {
+                peer.apply(createMove(peer, 1, 4));
+              }
+              typeInCell(peer, 1, 1, "55");
+            })
+        .assertConflicts("concurrent_split:_");
+  }
+
+  @Test
+  void rowThatConcurrentMovesLeaveWithoutTheValueIsListed() {
+    new Scenario(MergedCellTest::insertTable)
+        .editOffline(peer -> peer.apply(createMove(peer, 1, 4)))
+        .editOffline(peer -> peer.apply(createMove(peer, 2, 4)))
+        .forEachOutcome(
+            peers -> {
+              Peer peer = peers.getFirst();
+              assertThat(peer.describeConflicts()).containsExactly("concurrent_split:_");
+              assertThat(peer.document.listConflicts().getFirst().sides().getLast().target())
+                  .isEqualTo(getRow(peer, 1));
+            });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 4, false", "2, 4, false", "1, 1, false", "3, 4, true"})
+  void undoOfAMoveKeepsALaterCorrection(int rowIndex, int copyRowIndex, boolean isRedone) {
+    Peer peer = MergedCellTest.createPeer();
+    String initial = renderGrid(peer);
+    Id move = peer.apply(createMove(peer, rowIndex, 4));
+    if (isRedone) {
+      move = peer.undoEdit(peer.undoEdit(move));
+    }
+    typeInCell(peer, copyRowIndex, 1, "55");
+    Id correction = peer.log.getLast().getId();
+    String corrected = renderGrid(peer);
+    peer.undoEdit(move);
+    assertThat(renderGrid(peer)).isEqualTo(corrected);
+    peer.apply(new Operation.Undo(correction), new Operation.Undo(move));
+    assertThat(renderGrid(peer)).isEqualTo(initial);
+  }
 }
