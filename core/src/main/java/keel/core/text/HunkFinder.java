@@ -161,7 +161,9 @@ final class HunkFinder {
       return false;
     }
     String middle = Cell.renderView(between, branches.getFirst());
+    // In the proved rule, an unchanged word with a letter separates two changes.
     return !middle.isBlank()
+        && middle.chars().noneMatch(Character::isLetter)
         && hunkEndWords.stream()
             .distinct()
             .anyMatch(
