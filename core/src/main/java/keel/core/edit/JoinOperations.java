@@ -180,6 +180,12 @@ final class JoinOperations {
       edit.runWithoutInverses(() -> moves.restoreNode(node));
     }
 
+    if (node.state == NodeState.LIVE
+        && nodes.getOwner(node.placement).id == host.id
+        && new ChildKeys(edit).findPreviousSibling(node) != null) {
+      // As part of the host's text, it preceded the children that were inserted since.
+      edit.runWithoutInverses(() -> moves.moveNode(node, host, Position.FIRST));
+    }
     edit.removeEntries(node, EntryKind.JOIN_MARKER);
     edit.inverses.add(new Inverse.JoinText(node.id, join.family()));
   }

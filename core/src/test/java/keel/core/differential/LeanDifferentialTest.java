@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Runs seeded histories through the Java core and through the proved Lean definitions. {@code
@@ -59,6 +60,14 @@ class LeanDifferentialTest {
           .as("histories with %s", situation)
           .isGreaterThan(HISTORY_COUNT / 100);
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-resumed-join-differs-from-proof.md",
+      withExceptions = AssertionError.class)
+  void javaCoreAgreesOnTheTextOfAResumedJoin() {
+    compareHistory(684);
   }
 
   private void compareHistory(int seed) {

@@ -243,18 +243,28 @@ class QuantityMergeTest {
     assertThat(mergeText()).isEqualTo(expected);
   }
 
-  @ParameterizedTest
-  @CsvSource({
-    "10 to 20 bar, 10, 18, 20, 15",
-    "30 x 40 x 50 mm, 30, 35, mm, cm",
-    "5 Nm ± 1, 5, 50, 1, 10"
-  })
+  @Test
   @ExpectedToFail(
       value = "journal/bug-quantity-merges-without-conflict.md",
       withExceptions = AssertionError.class)
-  void partsAroundAWordAreNeverCombined(
-      String value, String firstOld, String firstNew, String secondOld, String secondNew) {
-    partsOfOneNumberAreNeverCombined(value, firstOld, firstNew, secondOld, secondNew);
+  void rangeAroundAWordIsNeverCombined() {
+    partsOfOneNumberAreNeverCombined("10 to 20 bar", "10", "18", "20", "15");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-quantity-merges-without-conflict.md",
+      withExceptions = AssertionError.class)
+  void sizeAroundAWordIsNeverCombined() {
+    partsOfOneNumberAreNeverCombined("30 x 40 x 50 mm", "30", "35", "mm", "cm");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-quantity-merges-without-conflict.md",
+      withExceptions = AssertionError.class)
+  void toleranceAroundAWordIsNeverCombined() {
+    partsOfOneNumberAreNeverCombined("5 Nm ± 1", "5", "50", "1", "10");
   }
 
   @ParameterizedTest
