@@ -5,7 +5,7 @@
 
 | Cause | Fix |
 | --- | --- |
-| A new first child got a key before a child that was joined to the parent. The undo of the join then passed it. | The key follows joined children. |
+| A new first child got a key before a child that was joined to the parent. The undo of the join then passed it. | The undo moves the separated child first. |
 | The split of a joined text applied to all children of its host. | Not if the text was a child, or if the child's author had not seen the join. |
 | A split did not know joined children, and its redo knew deleted ones. | It knows exactly those that its author sees. |
 | A part did not inherit what the mover of its node had seen. A child was displaced by a split of text that already followed it, or by a sibling before it. | None of them is listed. |
@@ -13,3 +13,5 @@
 | Parts of a parent's text and of a joined child's were ordered by keys of different texts. | The parent's come first. |
 
 - **Test:** `RestoredOrderTest`.
+- **Open:** The undo still passes a child that is inserted concurrently (expected to fail). Keys that follow joined children (`ChildKeys` in `8f0f3a53`) fixed that.
+  They were withdrawn because the differential test then reaches [an older difference from the proof](bug-resumed-join-differs-from-proof.md); restore them once that is settled.
