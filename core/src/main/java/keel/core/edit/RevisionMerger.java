@@ -50,7 +50,7 @@ final class RevisionMerger implements Heads {
   RevisionMerger(EditContext edit, Revision revision) {
     this.edit = edit;
     sites = edit.sites;
-    merger = new TextMerger(this, sites, edit.nodes.getRules());
+    merger = new TextMerger(this, sites);
     othersId = revision.node();
     for (Revision.Part part : revision.parts()) {
       for (Entry.TextHead head : edit.texts.listFormerHeads(part.family())) {

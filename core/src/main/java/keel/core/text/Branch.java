@@ -9,21 +9,21 @@ import java.util.List;
  * @param head the index of the head whose author saw this version
  * @param knowledge that head, and those that it supersedes in this part
  */
-record Branch(int head, long timestamp, BitSet knowledge) {
-  static Branch ofHead(int head, long timestamp) {
+public record Branch(int head, long timestamp, BitSet knowledge) {
+  public static Branch ofHead(int head, long timestamp) {
     BitSet knowledge = new BitSet();
     knowledge.set(head);
     return new Branch(head, timestamp, knowledge);
   }
 
-  Branch addKnowledge(Branch superseded) {
+  public Branch addKnowledge(Branch superseded) {
     BitSet union = (BitSet) knowledge.clone();
     union.or(superseded.knowledge);
     return new Branch(head, timestamp, union);
   }
 
   /** Returns whether this branch has seen each of {@code changes} that {@code other} has. */
-  boolean hasSeenAllOf(Branch other, List<Change> changes) {
+  public boolean hasSeenAllOf(Branch other, List<Change> changes) {
     for (Change change : changes) {
       if (other.hasSeen(change) && !hasSeen(change)) {
         return false;
@@ -32,7 +32,7 @@ record Branch(int head, long timestamp, BitSet knowledge) {
     return true;
   }
 
-  boolean hasSeen(Change change) {
+  public boolean hasSeen(Change change) {
     return change.isSeenByAny(knowledge);
   }
 }

@@ -12,8 +12,8 @@ import keel.core.state.Text;
 import org.jspecify.annotations.Nullable;
 
 /** A piece of a text that each version has either whole or not at all. Compared by identity. */
-final class Cell {
-  enum Kind {
+public final class Cell {
+  public enum Kind {
     WORD,
     SPACE,
     /** A paragraph break. */
@@ -24,17 +24,17 @@ final class Cell {
     ELIDED
   }
 
-  final Kind kind;
-  final TextRange range;
+  public final Kind kind;
+  public final TextRange range;
 
   /** Empty unless the kind is a word or a space. */
-  final Text text;
+  public final Text text;
 
   /** Whether the stored state has this cell. */
-  final boolean isStored;
+  public final boolean isStored;
 
   /** The lifetimes of the gaps in whose key range this cell lies. */
-  final List<Lifetime> gaps = new ArrayList<>(0);
+  public final List<Lifetime> gaps = new ArrayList<>(0);
 
   private final List<Lifetime> copies;
 
@@ -49,16 +49,16 @@ final class Cell {
   private @Nullable List<Change> changes;
 
   /** Set for a break across which a stored merge or a resolution may have moved characters. */
-  boolean isInDisputedConflict;
+  public boolean isInDisputedConflict;
 
   /** Set for a gap that {@link Gap#endsWithSeparator}. */
-  boolean endsWithSeparator;
+  public boolean endsWithSeparator;
 
   // The result of the merge.
-  boolean isShown;
-  boolean needsSpaceBefore;
+  public boolean isShown;
+  public boolean needsSpaceBefore;
 
-  Cell(
+  public Cell(
       Kind kind,
       TextRange range,
       Text text,
@@ -80,7 +80,7 @@ final class Cell {
   }
 
   /** Returns the characters of those {@code cells} that {@code branch} has. */
-  static String renderView(List<Cell> cells, Branch branch) {
+  public static String renderView(List<Cell> cells, Branch branch) {
     StringBuilder characters = new StringBuilder();
     for (Cell cell : cells) {
       if (cell.isIn(branch)) {
@@ -90,7 +90,7 @@ final class Cell {
     return characters.toString();
   }
 
-  static String renderShown(List<Cell> cells) {
+  public static String renderShown(List<Cell> cells) {
     return cells.stream()
         .filter(cell -> cell.isShown)
         .map(Cell::render)
@@ -98,7 +98,7 @@ final class Cell {
   }
 
   /** Returns whether {@code branch} is known whole, and the tree divides none of its words. */
-  static boolean isIntact(List<Cell> hunk, Branch branch) {
+  public static boolean isIntact(List<Cell> hunk, Branch branch) {
     boolean isInWord = false;
     boolean isCut = false;
     for (Cell cell : hunk) {
@@ -116,7 +116,7 @@ final class Cell {
   }
 
   /** Returns a branch for each combination of {@code cells} that one of {@code heads} has. */
-  static List<Branch> listDistinctViews(List<Cell> cells, BitSet heads) {
+  public static List<Branch> listDistinctViews(List<Cell> cells, BitSet heads) {
     List<BitSet> groups = new ArrayList<>(List.of((BitSet) heads.clone()));
     for (Cell cell : cells) {
       for (int index = groups.size() - 1; index >= 0; index--) {
@@ -131,7 +131,7 @@ final class Cell {
     return groups.stream().map(group -> Branch.ofHead(group.nextSetBit(0), 0)).toList();
   }
 
-  String render() {
+  public String render() {
     return switch (kind) {
       case BREAK -> String.valueOf(Words.PARAGRAPH_BREAK);
       case GAP -> Words.UNKNOWN_TEXT;
@@ -139,24 +139,24 @@ final class Cell {
     };
   }
 
-  boolean isIn(Branch branch) {
+  public boolean isIn(Branch branch) {
     return isCommon || holders.get(branch.head());
   }
 
   /** Returns whether {@code branch} may have unknown characters beside this cell. */
-  boolean isInGapOf(Branch branch) {
+  public boolean isInGapOf(Branch branch) {
     return Lifetime.hasCopy(gaps, change -> change.isSeenBy(branch.head()));
   }
 
   /** Returns whether the changes that both have seen give this cell, or a merge of each does. */
-  boolean isInBase(Branch first, Branch second) {
+  public boolean isInBase(Branch first, Branch second) {
     Predicate<Change> isShared = change -> first.hasSeen(change) && second.hasSeen(change);
     return existsForBoth(first, second)
         || (wasRestoredIn(first, isShared) && wasRestoredIn(second, isShared));
   }
 
   /** Returns whether the changes that both branches have seen give this cell. */
-  boolean existsForBoth(Branch first, Branch second) {
+  public boolean existsForBoth(Branch first, Branch second) {
     return isCommon || exists(change -> first.hasSeen(change) && second.hasSeen(change));
   }
 
@@ -172,7 +172,7 @@ final class Cell {
   }
 
   /** Returns the heads that have this cell, or had it until an author removed it. */
-  BitSet findPastHolders(int headCount) {
+  public BitSet findPastHolders(int headCount) {
     BitSet heads = new BitSet(headCount);
     heads.set(0, isCommon ? headCount : 0);
     for (Lifetime copy : copies) {
@@ -190,7 +190,7 @@ final class Cell {
   }
 
   /** Returns false if a head has this cell as soon as it has seen its insertion. */
-  boolean hasRemoval() {
+  public boolean hasRemoval() {
     return !isCommon
         && (!joins.isEmpty() || copies.stream().anyMatch(copy -> copy.removal() != null));
   }
@@ -198,7 +198,7 @@ final class Cell {
   /**
    * Returns whether {@code other} lacks this cell by an author's change that is new to its holder.
    */
-  boolean isRemovedUnseen(Branch holder, Branch other) {
+  public boolean isRemovedUnseen(Branch holder, Branch other) {
     return kind != Kind.BREAK
         && isIn(holder)
         && !isIn(other)
@@ -240,7 +240,7 @@ final class Cell {
   }
 
   /** Returns whether {@code other} lacks this word of {@code holder} only by a stored merge. */
-  boolean isHiddenByMerge(Branch holder, Branch other) {
+  public boolean isHiddenByMerge(Branch holder, Branch other) {
     return kind == Kind.WORD
         && isIn(holder)
         && !isIn(other)
@@ -250,7 +250,7 @@ final class Cell {
   }
 
   /** Returns whether {@code branch} has seen two authors remove one copy of this cell. */
-  boolean hasEqualRemovalsIn(Branch branch) {
+  public boolean hasEqualRemovalsIn(Branch branch) {
     List<Long> removed =
         copies.stream()
             .filter(
@@ -263,15 +263,15 @@ final class Cell {
     return removed.stream().distinct().count() < removed.size();
   }
 
-  boolean isChangedByMergeIn(Branch branch) {
+  public boolean isChangedByMergeIn(Branch branch) {
     return listChanges().stream().anyMatch(each -> !each.isAuthored() && branch.hasSeen(each));
   }
 
-  boolean isInAny(BitSet heads) {
+  public boolean isInAny(BitSet heads) {
     return isCommon || holders.intersects(heads);
   }
 
-  boolean isInAll(BitSet heads) {
+  public boolean isInAll(BitSet heads) {
     if (isCommon) {
       return true;
     }
@@ -281,14 +281,14 @@ final class Cell {
   }
 
   /** Returns whether one change decides which heads have this cell, and it is its insertion. */
-  boolean isPlainInsertion() {
+  public boolean isPlainInsertion() {
     return copies.size() == 1 && !hasRemoval();
   }
 
   /**
    * Returns whether an author typed this word of {@code holder}, and {@code other} never saw it.
    */
-  boolean isTypedUnseen(Branch holder, Branch other) {
+  public boolean isTypedUnseen(Branch holder, Branch other) {
     return kind == Kind.WORD
         && isIn(holder)
         && isPlainInsertion()
@@ -296,12 +296,12 @@ final class Cell {
         && !other.hasSeen(copies.getFirst().insertion());
   }
 
-  boolean isRemovedOrRestored() {
+  public boolean isRemovedOrRestored() {
     return hasRemoval()
         || (!isCommon && copies.stream().anyMatch(copy -> copy.copy() != Run.ORIGINAL));
   }
 
-  int countHolders(List<Branch> branches) {
+  public int countHolders(List<Branch> branches) {
     if (isCommon) {
       return branches.size();
     }
@@ -312,16 +312,16 @@ final class Cell {
     return count;
   }
 
-  boolean isStoredBreak() {
+  public boolean isStoredBreak() {
     return kind == Kind.BREAK && isStored;
   }
 
-  boolean isWordPart() {
+  public boolean isWordPart() {
     return kind == Kind.WORD || kind == Kind.GAP;
   }
 
   /** Returns the changes of this cell that some head has not seen. */
-  List<Change> listChanges() {
+  public List<Change> listChanges() {
     if (changes != null) {
       return changes;
     }
@@ -338,24 +338,24 @@ final class Cell {
     return changes;
   }
 
-  int[] getFirstKey() {
+  public int[] getFirstKey() {
     return text.getKey(0);
   }
 
-  int[] getLastKey() {
+  public int[] getLastKey() {
     return text.getKey(text.length() - 1);
   }
 
   /** Returns the index of the site that typed the last character. */
-  int getSiteIndex() {
+  public int getSiteIndex() {
     return OrderKeys.getSiteIndex(getLastKey());
   }
 
-  long getFirstId() {
+  public long getFirstId() {
     return Run.getNewestId(getFirstKey(), 1);
   }
 
-  long getLastId() {
+  public long getLastId() {
     return Run.getNewestId(getLastKey(), 1);
   }
 

@@ -44,17 +44,17 @@ public record Change(long id, @Nullable BitSet seenBy, boolean isAuthored) {
     return all;
   }
 
-  boolean isSeenByAny(BitSet heads) {
+  public boolean isSeenByAny(BitSet heads) {
     return seenBy == null || seenBy.intersects(heads);
   }
 
-  int countViewers(BitSet heads) {
+  public int countViewers(BitSet heads) {
     BitSet viewers = (BitSet) heads.clone();
     viewers.and(seenBy == null ? heads : seenBy);
     return viewers.cardinality();
   }
 
-  boolean isSeenBy(int head) {
+  public boolean isSeenBy(int head) {
     return seenBy == null || seenBy.get(head);
   }
 }

@@ -9,14 +9,14 @@ import keel.core.state.HiddenSide;
 import keel.core.state.Run;
 
 /** Finds the heads that have had given characters of a hunk, in logarithmic time. */
-final class CharacterIndex {
+public final class CharacterIndex {
   private record Origin(long family, int siteIndex) {}
 
   private record IndexedRun(long endOffset, BitSet heads) {}
 
   private final Map<Origin, TreeMap<Long, IndexedRun>> runsByOrigin = new HashMap<>();
 
-  CharacterIndex(List<Cell> cells, int headCount) {
+  public CharacterIndex(List<Cell> cells, int headCount) {
     for (Cell cell : cells) {
       BitSet heads = cell.findPastHolders(headCount);
       for (Run run : cell.text.getRuns()) {
@@ -31,7 +31,7 @@ final class CharacterIndex {
   /**
    * Clears each of {@code heads} that lacks a character of {@code source} which no author erased.
    */
-  void retainPastHolders(HiddenSide.Source source, BitSet heads) {
+  public void retainPastHolders(HiddenSide.Source source, BitSet heads) {
     Run run = source.run();
     TreeMap<Long, IndexedRun> runs =
         runsByOrigin.get(new Origin(source.family(), run.getSiteIndex()));

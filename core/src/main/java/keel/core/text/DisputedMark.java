@@ -6,9 +6,9 @@ import keel.core.state.Node;
 import keel.core.state.SiteTable;
 
 /** A mark on a part of a number, with its {@code changes}, of which some head lacks one. */
-record DisputedMark(
+public record DisputedMark(
     Node family, Markup markup, List<MarkChange> changes, Heads heads, SiteTable sites) {
-  static List<DisputedMark> listAll(Node family, Heads heads, SiteTable sites) {
+  public static List<DisputedMark> listAll(Node family, Heads heads, SiteTable sites) {
     List<MarkChange> all = MarkChange.listAll(family);
     List<MarkChange> disputed =
         all.stream()
@@ -22,7 +22,7 @@ record DisputedMark(
   /**
    * Returns whether the latest change of {@code markup} that {@code branch} has seen removed it.
    */
-  static boolean isRemovedIn(
+  public static boolean isRemovedIn(
       Branch branch, Node family, Markup markup, Heads heads, SiteTable sites) {
     DisputedMark mark = of(family, markup, MarkChange.listAll(family), heads, sites);
     return !mark.changes.isEmpty() && !mark.isIn(branch);
@@ -38,26 +38,26 @@ record DisputedMark(
         sites);
   }
 
-  boolean coversCell(Cell cell) {
+  public boolean coversCell(Cell cell) {
     return cell.range.family().id == family.id
         && Markups.countCharacters(markup, cell.text, sites) > 0;
   }
 
-  boolean isIn(Branch branch) {
+  public boolean isIn(Branch branch) {
     return isInBase(branch, branch);
   }
 
   /** Returns whether {@code branch} differs from what both branches have seen. */
-  boolean isChangedBy(Branch branch, Branch other) {
+  public boolean isChangedBy(Branch branch, Branch other) {
     return isIn(branch) != isInBase(branch, other);
   }
 
-  List<Change> listChanges() {
+  public List<Change> listChanges() {
     return changes.stream().map(this::getChange).filter(change -> !change.isCommon()).toList();
   }
 
   /** Adds this mark to {@code marks}, or removes it. */
-  void setPresent(List<Markup> marks, boolean isPresent) {
+  public void setPresent(List<Markup> marks, boolean isPresent) {
     if (!isPresent) {
       Markups.eraseRange(marks, markup, _ -> true, family.text, sites);
     } else if (marks.stream().noneMatch(other -> Markups.shareRange(other, markup, sites))) {
@@ -65,7 +65,7 @@ record DisputedMark(
     }
   }
 
-  boolean isInBase(Branch first, Branch second) {
+  public boolean isInBase(Branch first, Branch second) {
     for (MarkChange each : changes.reversed()) {
       if (getChange(each).isSeenBy(first.head()) && getChange(each).isSeenBy(second.head())) {
         return each.isAddition();

@@ -12,7 +12,7 @@ import java.util.List;
  * @param sharedSides the sides whose text another branch has too
  * @param markChanges the changes of marks alone by which the sides differ
  */
-record Hunk(
+public record Hunk(
     int from,
     int to,
     List<Branch> sides,
@@ -20,7 +20,7 @@ record Hunk(
     List<Branch> equalSides,
     List<Branch> sharedSides,
     List<Change> markChanges) {
-  List<Branch> listHiddenSides() {
+  public List<Branch> listHiddenSides() {
     return sides.subList(showsFirstSide ? 1 : 0, sides.size());
   }
 }

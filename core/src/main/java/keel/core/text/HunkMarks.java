@@ -6,7 +6,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import keel.core.Mark;
-import keel.core.MergeRules;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.HiddenSide;
@@ -16,7 +15,7 @@ import keel.core.state.SiteTable;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the marks that the author of one version of a hunk had. */
-record HunkMarks(List<Cell> hunk, Heads heads, SiteTable sites, MergeRules rules) {
+record HunkMarks(List<Cell> hunk, Heads heads, SiteTable sites) {
   /** Returns the marks of {@code cells}, which {@code branch} has, with offsets in their text. */
   List<Mark> renderMarks(List<Cell> cells, Branch branch) {
     Map<Long, List<Entry.Markup>> marksByFamily = new HashMap<>();
@@ -45,16 +44,14 @@ record HunkMarks(List<Cell> hunk, Heads heads, SiteTable sites, MergeRules rules
    * than that of {@code branch}: after a change of the hunk that the branch lacks.
    */
   boolean isOfOtherVersion(Node family, Entry.Markup markup, Branch branch) {
-    if (rules == MergeRules.FORMAT_2
-        || hunk.stream()
-            .flatMap(cell -> cell.listChanges().stream())
-            .noneMatch(
-                change ->
-                    change.isAuthored()
-                        && PackedIds.getSiteIndex(change.id())
-                            == PackedIds.getSiteIndex(markup.id())
-                        && change.id() < markup.id()
-                        && !branch.hasSeen(change))) {
+    if (hunk.stream()
+        .flatMap(cell -> cell.listChanges().stream())
+        .noneMatch(
+            change ->
+                change.isAuthored()
+                    && PackedIds.getSiteIndex(change.id()) == PackedIds.getSiteIndex(markup.id())
+                    && change.id() < markup.id()
+                    && !branch.hasSeen(change))) {
       return false;
     }
     int count =
@@ -88,19 +85,15 @@ record HunkMarks(List<Cell> hunk, Heads heads, SiteTable sites, MergeRules rules
         family.<Entry.MarkTombstone>getList(EntryKind.MARK_TOMBSTONE)) {
       if (!heads.getChange(family, tombstone.id()).isSeenBy(branch.head())
           && !Markups.isErasure(tombstone)
-          && (rules == MergeRules.FORMAT_2
-              || marks.stream()
-                  .noneMatch(other -> Markups.haveSameValue(other, tombstone.markup())))) {
+          && marks.stream().noneMatch(other -> Markups.haveSameValue(other, tombstone.markup()))) {
         marks.add(tombstone.markup());
       }
     }
-    if (rules != MergeRules.FORMAT_2) {
-      MarkBackups.listLostMarks(family, sites).forEach(lost -> Markups.addIfAbsent(marks, lost));
-      addHiddenMarks(family, branch, marks);
-      ResizedMark.listAll(family, heads, sites).forEach(mark -> mark.selectVersion(marks, branch));
-      DisputedMark.listAll(family, heads, sites)
-          .forEach(mark -> mark.setPresent(marks, mark.isIn(branch)));
-    }
+    MarkBackups.listLostMarks(family, sites).forEach(lost -> Markups.addIfAbsent(marks, lost));
+    addHiddenMarks(family, branch, marks);
+    ResizedMark.listAll(family, heads, sites).forEach(mark -> mark.selectVersion(marks, branch));
+    DisputedMark.listAll(family, heads, sites)
+        .forEach(mark -> mark.setPresent(marks, mark.isIn(branch)));
     return marks;
   }
 

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import keel.core.MergeRules;
 import keel.core.state.Entry;
 import keel.core.state.SiteTable;
 
@@ -142,7 +141,7 @@ record MarkConflicts(List<Cell> cells, Heads heads, SiteTable sites) {
     String ownWord = getEdgeWord(Cell.renderView(block, author), step);
     String leftWord = step < 0 ? ownWord : Cell.renderView(cells.subList(start, wordBound), author);
     return ownWord.equals(getEdgeWord(Cell.renderShown(block), step))
-            || Words.endsSentence(leftWord, MergeRules.FORMAT_3)
+            || Words.endsSentence(leftWord)
         ? wordBound
         : bound;
   }

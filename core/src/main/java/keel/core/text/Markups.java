@@ -35,7 +35,7 @@ public final class Markups {
     return new Markup(markup.id(), markup.first(), markup.last(), type, markup.attributes());
   }
 
-  static void addIfAbsent(List<Markup> marks, Markup markup) {
+  public static void addIfAbsent(List<Markup> marks, Markup markup) {
     if (marks.stream().noneMatch(other -> haveSameValue(other, markup))) {
       marks.add(markup);
     }

@@ -4,13 +4,9 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import keel.core.MergeRules;
-import keel.core.state.Entry;
-import keel.core.state.EntryKind;
 import keel.core.state.Node;
 import keel.core.state.OrderKeys;
 import keel.core.state.SiteTable;
-import keel.core.state.Text;
 
 /** Turns the cells that a merge shows into a {@link Patch}. */
 final class PatchBuilder {
@@ -20,12 +16,10 @@ final class PatchBuilder {
   private final List<Cell> cells;
   private final Heads heads;
   private final SiteTable sites;
-  private final MergeRules rules;
   private final Map<Long, MarkMerger> marksByFamily = new LinkedHashMap<>();
   private final Patch patch = Patch.createMutable();
 
-  PatchBuilder(List<Cell> cells, Heads heads, SiteTable sites, MergeRules rules) {
-    this.rules = rules;
+  PatchBuilder(List<Cell> cells, Heads heads, SiteTable sites) {
     this.cells = cells;
     this.heads = heads;
     this.sites = sites;
@@ -34,16 +28,14 @@ final class PatchBuilder {
   Patch build(List<Hunk> textHunks) {
     List<Hunk> hunks = new ArrayList<>(textHunks);
     SideExtender extender = new SideExtender(cells, hunks, heads, sites);
-    if (rules != MergeRules.FORMAT_2) {
-      for (Cell cell : cells) {
-        Node family = cell.range.family();
-        marksByFamily.computeIfAbsent(family.id, _ -> new MarkMerger(family, heads, sites));
-      }
-      for (MarkMerger marks : marksByFamily.values()) {
-        UndoRecords.revertWithdrawnPromotions(marks.family, cells, heads, sites, extender, patch);
-      }
-      addMarks(hunks);
+    for (Cell cell : cells) {
+      Node family = cell.range.family();
+      marksByFamily.computeIfAbsent(family.id, _ -> new MarkMerger(family, heads, sites));
     }
+    for (MarkMerger marks : marksByFamily.values()) {
+      UndoRecords.revertWithdrawnPromotions(marks.family, cells, heads, sites, extender, patch);
+    }
+    addMarks(hunks);
     for (int index = 0; index < cells.size(); ) {
       Cell cell = cells.get(index);
       if (cell.isShown && cell.kind == Cell.Kind.WORD) {
@@ -53,12 +45,10 @@ final class PatchBuilder {
         index++;
       }
     }
-    hunks.forEach(hunk -> new SideBuilder(cells, hunk, heads, sites, rules).addSides(patch));
-    if (rules != MergeRules.FORMAT_2) {
-      for (MarkMerger marks : marksByFamily.values()) {
-        Confirmations.openOverridden(marks.family, cells, heads, sites, extender, patch);
-        extender.extendSides(marks.family, patch);
-      }
+    hunks.forEach(hunk -> new SideBuilder(cells, hunk, heads, sites).addSides(patch));
+    for (MarkMerger marks : marksByFamily.values()) {
+      Confirmations.openOverridden(marks.family, cells, heads, sites, extender, patch);
+      extender.extendSides(marks.family, patch);
     }
     return patch;
   }
@@ -108,9 +98,6 @@ final class PatchBuilder {
     Node family = cell.range.family();
     (isShown ? patch.insertedText() : patch.removedText())
         .add(new Patch.Item<>(family.id, cell.text));
-    if (isShown && rules == MergeRules.FORMAT_2) {
-      restoreMarks(family, cell.text);
-    }
   }
 
   private void addMarks(List<Hunk> hunks) {
@@ -122,8 +109,7 @@ final class PatchBuilder {
     }
     for (Hunk hunk : hunks) {
       if (hunk.showsFirstSide() && hunk.sides().size() > 1) {
-        HunkMarks hunkMarks =
-            new HunkMarks(cells.subList(hunk.from(), hunk.to()), heads, sites, rules);
+        HunkMarks hunkMarks = new HunkMarks(cells.subList(hunk.from(), hunk.to()), heads, sites);
         marksByFamily
             .values()
             .forEach(marks -> marks.showMarksOf(hunkMarks, hunk.sides().getFirst()));
@@ -132,19 +118,6 @@ final class PatchBuilder {
     marksByFamily
         .values()
         .forEach(marks -> marks.addToPatch(patch, new MarkConflicts(cells, heads, sites), hunks));
-  }
-
-  private void restoreMarks(Node family, Text restored) {
-    for (Entry.MarkTombstone tombstone :
-        family.<Entry.MarkTombstone>getList(EntryKind.MARK_TOMBSTONE)) {
-      Entry.Markup markup = tombstone.markup();
-      Patch.Item<Entry> item = new Patch.Item<>(family.id, markup);
-      if (!heads.getChange(family, tombstone.id()).isCommon()
-          && restored.getRank(markup.first(), sites) < restored.getRankAfter(markup.last(), sites)
-          && !patch.insertedEntries().contains(item)) {
-        patch.insertedEntries().add(item);
-      }
-    }
   }
 
   /**
@@ -163,9 +136,7 @@ final class PatchBuilder {
     Node family = right.range.family();
     if ((left.range.equals(right.range)
             ? OrderKeys.compare(left.getLastKey(), key, sites) < 0
-            : rules != MergeRules.FORMAT_2
-                && !right.listChanges().isEmpty()
-                && right.range.containsKey(key, sites))
+            : !right.listChanges().isEmpty() && right.range.containsKey(key, sites))
         && family.text.getRank(key, sites) == family.text.getRankAfter(key, sites)) {
       patch.insertRun(family.id, key, " ");
     } else {

@@ -21,11 +21,11 @@ import keel.core.state.SiteTable;
  *
  * @param extent the union of the ranges of those resizes
  */
-record ResizedMark(Node family, Markup extent, Heads heads, SiteTable sites) {
+public record ResizedMark(Node family, Markup extent, Heads heads, SiteTable sites) {
   /** The range of the element in {@code branch}; derived from records unless {@code isStored}. */
   private record Version(Branch branch, Markup range, boolean isStored) {}
 
-  static List<ResizedMark> listAll(Node family, Heads heads, SiteTable sites) {
+  public static List<ResizedMark> listAll(Node family, Heads heads, SiteTable sites) {
     List<Markup> extents = new ArrayList<>(0);
     for (Markup range : listRanges(family, sites)) {
       if (!heads.getChange(family, range.id()).isCommon()) {
@@ -54,19 +54,19 @@ record ResizedMark(Node family, Markup extent, Heads heads, SiteTable sites) {
         .toList();
   }
 
-  boolean hasVersion(Markup markup) {
+  public boolean hasVersion(Markup markup) {
     return Markups.shareRange(extent, markup, sites);
   }
 
   /** Replaces the versions among {@code marks} by that of {@code branch}. */
-  void selectVersion(List<Markup> marks, Branch branch) {
+  public void selectVersion(List<Markup> marks, Branch branch) {
     if (isUndivided(marks)) {
       replaceVersions(marks, findVersion(marks, branch).map(Version::range));
     }
   }
 
   /** Replaces the versions among {@code marks} by one mark for the shown {@code cells}. */
-  void mergeVersions(List<Markup> marks, List<Cell> cells) {
+  public void mergeVersions(List<Markup> marks, List<Cell> cells) {
     if (isUndivided(marks)) {
       List<Version> versions =
           IntStream.range(0, heads.size())

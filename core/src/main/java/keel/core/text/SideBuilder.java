@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
-import keel.core.MergeRules;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.HiddenSide;
@@ -33,7 +32,6 @@ final class SideBuilder {
   private final List<Cell> cells;
   private final Heads heads;
   private final SiteTable sites;
-  private final MergeRules rules;
   private final HunkMarks marks;
   private final Node family;
   private final int[] lower;
@@ -42,15 +40,14 @@ final class SideBuilder {
   private final BitSet sideHeads = new BitSet();
   private @Nullable CharacterIndex characters;
 
-  SideBuilder(List<Cell> allCells, Hunk hunk, Heads heads, SiteTable sites, MergeRules rules) {
+  SideBuilder(List<Cell> allCells, Hunk hunk, Heads heads, SiteTable sites) {
     this.hunk = hunk;
     this.heads = heads;
     this.sites = sites;
-    this.rules = rules;
     hunk.sides().forEach(branch -> sideHeads.set(branch.head()));
     cells = allCells.subList(hunk.from(), hunk.to());
     hunk.equalSides().forEach(branch -> sideHeads.set(branch.head()));
-    marks = new HunkMarks(cells, heads, sites, rules);
+    marks = new HunkMarks(cells, heads, sites);
     TextRange first = cells.getFirst().range;
     TextRange last = cells.getLast().range;
     family = first.family();
@@ -77,7 +74,7 @@ final class SideBuilder {
       if (isInHunk(entry) && isContinued(entry)) {
         removeEntry(entry, patch);
         continued.add(entry);
-      } else if (rules == MergeRules.FORMAT_2 || hasAllShownWords(entry)) {
+      } else if (hasAllShownWords(entry)) {
         index.listOpenSides(entry).forEach(side -> listedVersions.add(createKey(side)));
       }
     }
@@ -177,10 +174,7 @@ final class SideBuilder {
   }
 
   private VersionKey createKey(HiddenSide side) {
-    return new VersionKey(
-        side.author(),
-        side.text(),
-        rules == MergeRules.FORMAT_2 ? Map.of() : Marks.computeCoverage(side.marks()));
+    return new VersionKey(side.author(), side.text(), Marks.computeCoverage(side.marks()));
   }
 
   private boolean overlapsHunk(Entry.TextSides entry) {
@@ -292,7 +286,7 @@ final class SideBuilder {
     while (!own.isEmpty() && own.getLast().kind == Cell.Kind.BREAK) {
       own.removeLast();
     }
-    for (int index = own.size() - 1; index > 0 && rules != MergeRules.FORMAT_2; index--) {
+    for (int index = own.size() - 1; index > 0; index--) {
       if (own.get(index).kind == Cell.Kind.GAP && own.get(index - 1).kind == Cell.Kind.GAP) {
         own.remove(index);
       }

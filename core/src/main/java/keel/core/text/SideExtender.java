@@ -2,7 +2,6 @@ package keel.core.text;
 
 import java.util.BitSet;
 import java.util.List;
-import keel.core.MergeRules;
 import keel.core.state.Entry.TextSides;
 import keel.core.state.EntryKind;
 import keel.core.state.HiddenSide;
@@ -178,7 +177,7 @@ record SideExtender(List<Cell> cells, List<Hunk> hunks, Heads heads, SiteTable s
   private HiddenSide readSide(List<Cell> range, Branch branch, long author) {
     return SideBuilder.createSide(
         range.stream().filter(cell -> cell.isIn(branch)).toList(),
-        new HunkMarks(range, heads, sites, MergeRules.FORMAT_3),
+        new HunkMarks(range, heads, sites),
         branch,
         author);
   }

@@ -6,7 +6,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiPredicate;
-import keel.core.MergeRules;
 
 /** Removes the versions of a hunk that add nothing to another version. */
 final class SupersededBranches {
@@ -14,13 +13,11 @@ final class SupersededBranches {
   private record KnownChange(Change change, BitSet viewers) {}
 
   private final List<Cell> hunk;
-  private final MergeRules rules;
   private final List<Branch> branches;
   private final List<KnownChange> changes = new ArrayList<>();
   private final BitSet remaining = new BitSet();
 
-  private SupersededBranches(List<Cell> hunk, List<Branch> branches, MergeRules rules) {
-    this.rules = rules;
+  private SupersededBranches(List<Cell> hunk, List<Branch> branches) {
     this.hunk = hunk;
     this.branches = new ArrayList<>(branches);
     remaining.set(0, branches.size());
@@ -36,8 +33,8 @@ final class SupersededBranches {
   }
 
   /** Returns the other branches. The rules apply from the most certain to the least. */
-  static List<Branch> removeFrom(List<Cell> hunk, List<Branch> branches, MergeRules rules) {
-    SupersededBranches finder = new SupersededBranches(hunk, branches, rules);
+  static List<Branch> removeFrom(List<Cell> hunk, List<Branch> branches) {
+    SupersededBranches finder = new SupersededBranches(hunk, branches);
     // An older version remains if the newer one cannot be shown as it is.
     boolean areAllIntact =
         hunk.stream().noneMatch(cell -> cell.isStoredBreak() || cell.kind == Cell.Kind.GAP);
@@ -66,11 +63,9 @@ final class SupersededBranches {
             isBase(branch, other)
                 && Cell.isIntact(hunk, other)
                 && !(branch.hasSeenAllOf(other, authoredChanges) && hasHiddenWord(branch, other)));
-    if (rules != MergeRules.FORMAT_2) {
-      removeBranches(
-          changes.stream().filter(each -> insertions.contains(each.change)).toList(),
-          this::undoesHiddenSide);
-    }
+    removeBranches(
+        changes.stream().filter(each -> insertions.contains(each.change)).toList(),
+        this::undoesHiddenSide);
     // The version only stores a merge of changes that the other's author has seen too. Two merges
     // that show different sides both remain, as each may have dropped the other's hidden side.
     removeBranches(

@@ -6,11 +6,11 @@ import java.util.List;
 import keel.core.state.OrderKeys;
 
 /** Finds the word that ends a hunk only because unknown text hides the separator before it. */
-final class UnchangedWord {
+public final class UnchangedWord {
   private UnchangedWord() {}
 
   /** Returns the cells of the last word of {@code hunk} if each branch has it whole, or none. */
-  static List<Cell> findCells(List<Cell> hunk, List<Branch> branches) {
+  public static List<Cell> findCells(List<Cell> hunk, List<Branch> branches) {
     List<Cell> word = new ArrayList<>();
     for (Cell cell : hunk.reversed()) {
       int holderCount = cell.countHolders(branches);

@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
 import keel.core.MergeRules;
+import keel.core.legacy.LegacyTextMerger;
 import keel.core.state.Boundaries;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
@@ -39,7 +40,10 @@ final class TextLayout {
   TextLayout(NodeSource nodes, Joins joins, List<Node> families, TextHeads heads) {
     this.nodes = nodes;
     this.joins = joins;
-    merger = new TextMerger(heads, nodes.sites, nodes.getRules());
+    merger =
+        LegacyTextMerger.implementsRules(nodes.getRules())
+            ? new LegacyTextMerger(heads, nodes.sites, nodes.getRules())
+            : new TextMerger(heads, nodes.sites);
     for (Node family : families) {
       FamilyVersions versions = new FamilyVersions(nodes, family, heads);
       TextSlice.listMembers(family).forEach(member -> familiesByMember.put(member, versions));

@@ -1,0 +1,171 @@
+package keel.core.legacy;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import keel.core.MergeRules;
+import keel.core.text.Branch;
+import keel.core.text.Cell;
+import keel.core.text.Change;
+
+/** Removes the versions of a hunk that add nothing to another version. */
+final class SupersededBranches {
+  /** A change, and the indexes of the branches that have seen it. */
+  private record KnownChange(Change change, BitSet viewers) {}
+
+  private final List<Cell> hunk;
+  private final MergeRules rules;
+  private final List<Branch> branches;
+  private final List<KnownChange> changes = new ArrayList<>();
+  private final BitSet remaining = new BitSet();
+
+  private SupersededBranches(List<Cell> hunk, List<Branch> branches, MergeRules rules) {
+    this.rules = rules;
+    this.hunk = hunk;
+    this.branches = new ArrayList<>(branches);
+    remaining.set(0, branches.size());
+    for (Change change : collectChanges(hunk)) {
+      BitSet viewers = new BitSet(branches.size());
+      for (int index = 0; index < branches.size(); index++) {
+        if (branches.get(index).hasSeen(change)) {
+          viewers.set(index);
+        }
+      }
+      changes.add(new KnownChange(change, viewers));
+    }
+  }
+
+  /** Returns the other branches. The rules apply from the most certain to the least. */
+  static List<Branch> removeFrom(List<Cell> hunk, List<Branch> branches, MergeRules rules) {
+    SupersededBranches finder = new SupersededBranches(hunk, branches, rules);
+    // An older version remains if the newer one cannot be shown as it is.
+    boolean areAllIntact =
+        hunk.stream().noneMatch(cell -> cell.isStoredBreak() || cell.kind == Cell.Kind.GAP);
+    finder.removeBranches(
+        finder.changes,
+        (branch, other) ->
+            areAllIntact || Cell.isIntact(hunk, other) || !Cell.isIntact(hunk, branch));
+    if (finder.remaining.cardinality() > 1) {
+      finder.removeUnchangedBranches();
+    }
+    return finder.remaining.stream().mapToObj(finder.branches::get).toList();
+  }
+
+  private void removeUnchangedBranches() {
+    // A tree edit has overridden the removal of a break, so the word across it must not stay whole.
+    if (hunk.stream().anyMatch(Cell::isStoredBreak)) {
+      removeBranches(List.of(), this::lacksOnlyStoredBreaks);
+    }
+    List<KnownChange> authored = changes.stream().filter(each -> each.change.isAuthored()).toList();
+    List<Change> authoredChanges = authored.stream().map(KnownChange::change).toList();
+    Set<Change> insertions = collectChanges(hunk.stream().filter(Cell::isPlainInsertion).toList());
+    // The version is their common base, as after an edit and its undo.
+    removeBranches(
+        changes.stream().filter(each -> insertions.contains(each.change)).toList(),
+        (branch, other) ->
+            isBase(branch, other)
+                && Cell.isIntact(hunk, other)
+                && !(branch.hasSeenAllOf(other, authoredChanges) && hasHiddenWord(branch, other)));
+    if (rules != MergeRules.FORMAT_2) {
+      removeBranches(
+          changes.stream().filter(each -> insertions.contains(each.change)).toList(),
+          this::undoesHiddenSide);
+    }
+    // The version only stores a merge of changes that the other's author has seen too. Two merges
+    // that show different sides both remain, as each may have dropped the other's hidden side.
+    removeBranches(
+        authored, (branch, other) -> Cell.isIntact(hunk, other) && !hasHiddenWord(branch, other));
+  }
+
+  /**
+   * Removes each branch for which another has seen as much of {@code required}, and passes {@code
+   * condition}. Of two branches that supersede each other, the later remains.
+   */
+  private void removeBranches(List<KnownChange> required, BiPredicate<Branch, Branch> condition) {
+    BitSet others = new BitSet(branches.size());
+    for (int index = remaining.length() - 1;
+        index >= 0;
+        index = remaining.previousSetBit(index - 1)) {
+      others.clear();
+      others.or(remaining);
+      others.clear(index);
+      for (KnownChange each : required) {
+        if (each.viewers.get(index)) {
+          others.and(each.viewers);
+        }
+      }
+      for (int other = others.nextSetBit(0); other >= 0; other = others.nextSetBit(other + 1)) {
+        if (condition.test(branches.get(index), branches.get(other))) {
+          replaceBranch(index, other);
+          break;
+        }
+      }
+    }
+  }
+
+  private void replaceBranch(int index, int other) {
+    remaining.clear(index);
+    boolean addsKnowledge = false;
+    for (KnownChange each : changes) {
+      if (each.viewers.get(index) && !each.viewers.get(other)) {
+        each.viewers.set(other);
+        addsKnowledge = true;
+      }
+    }
+    if (addsKnowledge) {
+      branches.set(other, branches.get(other).addKnowledge(branches.get(index)));
+    }
+  }
+
+  private static Set<Change> collectChanges(List<Cell> cells) {
+    Set<Change> changes = new HashSet<>();
+    cells.forEach(cell -> changes.addAll(cell.listChanges()));
+    return changes;
+  }
+
+  /** The undo of a removal does not revert another author's removal of the same cell. */
+  private boolean isBase(Branch branch, Branch other) {
+    return hunk.stream()
+        .allMatch(
+            cell ->
+                cell.isIn(branch) == cell.isInBase(branch, other)
+                    || cell.isRemovedUnseen(branch, other));
+  }
+
+  /**
+   * Returns whether {@code branch} only takes back a replacement that a merge hid in {@code other}.
+   */
+  private boolean undoesHiddenSide(Branch branch, Branch other) {
+    return hunk.stream()
+            .anyMatch(cell -> cell.isRemovedUnseen(branch, other) && !cell.isInBase(branch, other))
+        && hunk.stream()
+            .allMatch(
+                cell ->
+                    cell.isIn(branch) == cell.isInBase(branch, other)
+                        || cell.isRemovedUnseen(branch, other)
+                        || (cell.isIn(branch) == cell.isIn(other)
+                            && cell.isChangedByMergeIn(other)))
+        && Cell.isIntact(hunk, other)
+        && !hasHiddenWord(branch, other);
+  }
+
+  private boolean hasHiddenWord(Branch branch, Branch other) {
+    return hunk.stream().anyMatch(cell -> cell.isHiddenByMerge(branch, other));
+  }
+
+  private boolean lacksOnlyStoredBreaks(Branch branch, Branch other) {
+    boolean differs = false;
+    for (Cell cell : hunk) {
+      if (cell.isIn(branch) != cell.isIn(other)) {
+        if (!cell.isStoredBreak() || cell.isIn(branch)) {
+          return false;
+        }
+        differs = true;
+      }
+    }
+    return differs;
+  }
+}

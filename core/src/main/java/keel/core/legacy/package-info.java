@@ -1,0 +1,5 @@
+/**
+ * The merge rules of formats 2 and 3. Only the replay of a release uses them. A release stores the
+ * hash of its export, so no change may alter a result of this package, not even a wrong one.
+ */
+package keel.core.legacy;
