@@ -28,10 +28,10 @@ final class HistoryRun {
 
   private String trace;
 
-  HistoryRun(Workload workload, long seed, BitSet omittedSteps) {
+  HistoryRun(Workload workload, ClockMode clockMode, long seed, BitSet omittedSteps) {
     this.workload = workload;
     SplittableRandom random = new SplittableRandom(seed);
-    history = new History(workload.createManual(random));
+    history = new History(workload.createManual(random), clockMode);
     workload.history = history;
     for (int count = random.nextInt(2, workload.getMaxAuthorCount() + 1);
         authors.size() < count; ) {

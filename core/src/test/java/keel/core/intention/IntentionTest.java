@@ -15,9 +15,19 @@ class IntentionTest {
 
   @ParameterizedTest
   @EnumSource
-  void mergesShowWhatTheAuthorsWrote(WorkloadType type) {
+  void mergesShowWhatLiveAuthorsWrote(WorkloadType type) {
+    checkWorkload(type, ClockMode.LIVE);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void mergesShowWhatOfflineAuthorsWrote(WorkloadType type) {
+    checkWorkload(type, ClockMode.OFFLINE);
+  }
+
+  private static void checkWorkload(WorkloadType type, ClockMode clockMode) {
     int historyCount = type == WorkloadType.HOT_PARAGRAPH ? LONG_HISTORY_COUNT : HISTORY_COUNT;
-    Result result = IntentionChecker.checkHistories(type, 0, historyCount);
+    Result result = IntentionChecker.checkHistories(type, clockMode, 0, historyCount);
 
     assertThat(result.failures()).isEmpty();
     assertThat(result.counters().get("actions")).isGreaterThan(HISTORY_COUNT);

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.random.RandomGenerator;
 import keel.core.Edit;
 import keel.core.Id;
@@ -123,6 +124,10 @@ final class LiveTypingWorkload extends Workload {
 
   @Override
   void checkResult(View view) {
+    if (history.clockMode == ClockMode.OFFLINE && !view.conflicts.isEmpty()) {
+      checkWordsAreShownOrListed(view);
+      return;
+    }
     String text = " " + String.join(" ", view.words) + " ";
     String rest = text;
     for (Typist typist : typists.values()) {
@@ -137,5 +142,16 @@ final class LiveTypingWorkload extends Workload {
     }
     checkEqual("other text", (prefix + suffix).strip(), rest.strip());
     history.addCount(IntentionChecker.NEEDLESS_CONFLICTS, view.conflicts.size());
+  }
+
+  /** Keys that are a minute apart are not live typing, so they may conflict beside a number. */
+  private void checkWordsAreShownOrListed(View view) {
+    for (Typist typist : typists.values()) {
+      for (String word : View.splitWords(Objects.requireNonNullElse(typist.sentence, ""))) {
+        if (!view.words.contains(word) && !view.listSideWords().contains(word)) {
+          throw new Violation("lost word", word);
+        }
+      }
+    }
   }
 }
