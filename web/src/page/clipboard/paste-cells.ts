@@ -77,9 +77,14 @@ export function pasteCells(draft: Draft, rows: CopiedNode[][]): void {
     last = draft.getNode(appendRow(draft, grid.table, last)!.id);
   }
   const [slots, caret] = [indexSlots(values), draft.from];
+  let hasLostSpan = false;
   for (const target of readGrid(draft.model, draft.getNode(grid.table.id)).cells) {
     const value = slots.get(formatSlot(target));
     if (!value) continue;
+    const isMerged = value.rowSpan > 1 || value.columnSpan > 1;
+    if (isMerged && (value.rowSpan !== target.rowSpan || value.columnSpan !== target.columnSpan)) {
+      hasLostSpan = true;
+    }
     const inherited = readCellConditions(draft, grid.table, target);
     const blocks =
       formatSlot(value) === formatSlot(target) ? unwrapEntry(value.entry, inherited) : [];
@@ -89,6 +94,9 @@ export function pasteCells(draft: Draft, rows: CopiedNode[][]): void {
     } else {
       setCellContent(draft, target, blocks);
     }
+  }
+  if (hasLostSpan) {
+    draft.refusal ??= "Merged cells were pasted as single cells. Use Merge right or Merge down.";
   }
 }
 

@@ -73,6 +73,25 @@ export const deleteForward: Command = (draft) => {
 export const splitBlock: Command = (draft) => {
   if (isCellValue(draft)) return moveToCellBelow(draft);
   if (isListCell(draft.model, draft.node)) return leaveListCell(draft);
+  splitAtSelection(draft);
+};
+
+/** Shift+Enter. In a cell it starts a line after the selection, which Enter or Tab may have made. */
+export const insertLine: Command = (draft) => {
+  if (isListCell(draft.model, draft.node)) {
+    draft.refusal = "A list with columns takes one line for each value.";
+    return;
+  }
+  if (isCellValue(draft)) draft.setCaret({ ...draft.to, node: draft.createEntry(draft.to.node) });
+  if (getRole(draft.node) !== "entry") return splitAtSelection(draft);
+  const line =
+    draft.from.offset < draft.node.text.length
+      ? moveTailToParagraph(draft)
+      : draft.insertNode(draft.node.id, null, PARAGRAPH).id;
+  draft.setCaret(createTextPosition(line, 0));
+};
+
+function splitAtSelection(draft: Draft): void {
   if (!draft.isCollapsed && !deleteSelection(draft, "replace")) return;
   const { node, from, model } = draft;
   const role = getRole(node);
@@ -122,7 +141,7 @@ export const splitBlock: Command = (draft) => {
       }).id
     : draft.splitText(from);
   draft.setCaret(createTextPosition(next, 0));
-};
+}
 
 /** The text keeps its node, and so its warnings, its substeps and the references to it. */
 function insertLineAbove(draft: Draft): void {

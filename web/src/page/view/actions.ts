@@ -148,6 +148,9 @@ function activateSelectedNode(view: EditorView): boolean {
   return true;
 }
 
+/** The keys that can go to another cell. */
+const CELL_KEYS = new Set(["Enter", "Tab", "ArrowUp", "ArrowDown"]);
+
 export function createKeyHandler(getContext: () => ActionContext, focusToolbar: () => void) {
   const bind = (command: Command) => () => getContext().editor.runCommand(command);
   const bindArrow = (side: "up" | "down", extendsSelection = false) =>
@@ -160,14 +163,14 @@ export function createKeyHandler(getContext: () => ActionContext, focusToolbar: 
       if (extendsSelection) editor.extendSelection(target);
       else draft.setCaret(target);
     });
-  const splitBlock = () =>
-    activateSelectedNode(getContext().editor.view) || bind(texts.splitBlock)() || true;
+  const bindEnter = (command: Command) => () =>
+    activateSelectedNode(getContext().editor.view) || bind(command)() || true;
   const bindings: Record<string, () => boolean> = {
     ...Object.fromEntries(
       Object.entries(KEY_COMMANDS).map(([key, command]) => [key, bind(command)]),
     ),
-    Enter: splitBlock,
-    "Shift-Enter": splitBlock,
+    Enter: bindEnter(texts.splitBlock),
+    "Shift-Enter": bindEnter(texts.insertLine),
     ArrowUp: bindArrow("up"),
     ArrowDown: bindArrow("down"),
     "Shift-ArrowUp": bindArrow("up", true),
@@ -189,9 +192,15 @@ export function createKeyHandler(getContext: () => ActionContext, focusToolbar: 
   }
   const runBinding = keydownHandler(bindings);
   return (view: EditorView, event: KeyboardEvent): boolean => {
-    const { editor } = getContext();
-    const runKey = () => runBinding(view, event) || applyKeyDefault(editor, event);
-    const isDeferred = hasKeyDefault(event) && editor.deferredInput.deferInput(runKey);
+    const { editor, session } = getContext();
+    const runKey = () =>
+      runBinding(view, event) || (hasKeyDefault(event) && applyKeyDefault(editor, event));
+    const changesCell =
+      CELL_KEYS.has(event.key) &&
+      !!editor.caret &&
+      !!tables.findCell(session.model, editor.caret.node);
+    const isDeferred =
+      (changesCell || hasKeyDefault(event)) && editor.deferredInput.deferInput(runKey, changesCell);
     return isDeferred || runBinding(view, event);
   };
 }

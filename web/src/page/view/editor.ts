@@ -24,6 +24,7 @@ import type { PageSession } from "../sync/session";
 import { UndoHistory } from "../sync/undo-history";
 import { CaretWindow, MISSING_WINDOW_MESSAGE } from "./caret-window";
 import { createDecorations, type SearchMatches } from "./decorations";
+import { watchDeferredCompositions } from "./deferred-composition";
 import { DeferredInput } from "./deferred-input";
 import { DeletionPrompt } from "./deletion-prompt";
 import { FieldIndex } from "./field-index";
@@ -89,7 +90,9 @@ export class Editor {
         this.deferredInput.runReadyInput();
       },
     );
-    this.deferredInput = new DeferredInput(session, this.caretWindow);
+    this.deferredInput = new DeferredInput(session, this.caretWindow, (message) =>
+      listener.onRefusal(message),
+    );
     this.index = new FieldIndex(this.renderDocument());
     this.view = new EditorView(parent, {
       ...props,
@@ -114,6 +117,14 @@ export class Editor {
     for (const type of ["mousedown", "compositionstart", "blur"]) {
       dom.addEventListener(type, () => this.deferredInput.runAll(), { capture: true });
     }
+    dom.addEventListener(
+      "mousedown",
+      (event) => {
+        if (this.deferredInput.isBlockedByTable) event.preventDefault();
+      },
+      { capture: true },
+    );
+    watchDeferredCompositions(this);
     dom.addEventListener("focus", () => setTimeout(() => this.adoptFirstSelection()));
     dom.addEventListener("compositionstart", () => this.beginComposition());
     // The browser's last change of the text may follow the event.
@@ -296,7 +307,7 @@ export class Editor {
 
   /** Shows the session's model. `base` is a transaction for what the browser has already done. */
   render(scrollsToCaret = false, base?: Transaction): void {
-    if (this.composition && !base) return;
+    if ((this.composition && !base) || this.deferredInput.isComposing) return;
     const transaction = base ?? this.view.state.tr;
     // Nothing may replace the text under an open composition.
     const isCurrent = this.composition !== null || (base !== undefined && this.showsTyping(base));
@@ -376,6 +387,9 @@ export class Editor {
   }
 
   private handleTransaction(transaction: Transaction): void {
+    if (this.deferredInput.isComposing) {
+      return this.view.updateState(this.view.state.apply(transaction));
+    }
     if (!transaction.docChanged) {
       const hasMoved = !transaction.selection.eq(this.view.state.selection);
       this.view.updateState(this.view.state.apply(transaction));
@@ -399,6 +413,7 @@ export class Editor {
   /** Returns false, and leaves the change to the browser, if the selection is in one field. */
   private typeAcrossFields(text: string): boolean {
     const range = this.getRange();
+    if (this.deferredInput.isComposing) return false;
     if (range && isSameField(...range) && !this.isCaretHidden) return false;
     this.typeText(text);
     return true;
@@ -519,7 +534,7 @@ export class Editor {
 
   private beginComposition(): void {
     const start = this.getRange()?.[0];
-    if (this.composition || !start) return;
+    if (this.composition || this.deferredInput.isComposing || !start) return;
     if (this.typing && performance.now() - this.typing.timeMillis >= TYPING_STEP_MILLIS) {
       this.typing = null;
     }
