@@ -23,7 +23,7 @@ import keel.replication.wire.MessageType;
  */
 final class Hellos {
   /** Covers the messages, the encodings of edits and compositions, and the merge rules. */
-  private static final int PROTOCOL_VERSION = 3;
+  private static final int PROTOCOL_VERSION = 4;
 
   /** "KEELLINK" in ASCII, little-endian. */
   private static final long MAGIC = 0x4b4e494c4c45454bL;

@@ -29,9 +29,9 @@ public enum FileFormat {
   TRANSFER_CHUNK("KLCH");
 
   public static final int HEADER_BYTES = 12;
-  public static final int VERSION = 3;
+  public static final int VERSION = 4;
 
-  /** Version 3 only adds to the encodings, so a file of version 2 is read as it is. */
+  /** Later versions only add to the encodings, so a file of version 2 is read as it is. */
   static final int MIN_VERSION = 2;
 
   private static final int SECTOR_BYTES = 4096;

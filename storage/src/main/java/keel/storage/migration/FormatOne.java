@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import keel.core.ByteReader;
 import keel.core.ByteWriter;
@@ -22,8 +23,8 @@ import keel.storage.table.TableStore;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Converts the files of format version 1, and the manifest of version 2, which makes that release
- * refuse the directory.
+ * Converts the files of format version 1, and the manifest of any earlier version, which makes its
+ * release refuse the directory.
  *
  * <p>Each version only adds to the encodings of edits, records, blocks and log records. So an edit
  * has the same bytes on every peer, whenever that peer migrates, and a large file only needs a new
@@ -90,12 +91,17 @@ final class FormatOne {
       byte[] header = DiskFiles.readRange(file, offset, FileFormat.HEADER_BYTES);
       for (FileFormat format : FileFormat.values()) {
         if (hasVersion(format, header, 1)
-            || (format == FileFormat.MANIFEST && hasVersion(format, header, 2))) {
+            || (format == FileFormat.MANIFEST && hasEarlierVersion(format, header))) {
           return format;
         }
       }
     }
     return null;
+  }
+
+  private static boolean hasEarlierVersion(FileFormat format, byte[] bytes) {
+    return IntStream.range(1, FileFormat.VERSION)
+        .anyMatch(version -> hasVersion(format, bytes, version));
   }
 
   private static boolean hasVersion(FileFormat format, byte[] bytes, int version) {

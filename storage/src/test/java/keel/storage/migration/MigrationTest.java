@@ -37,7 +37,8 @@ class MigrationTest {
     "format-1/workstation,",
     "format-1/laptop, DIRECTORY_SYNC",
     "format-1/laptop, FILE_SYNC",
-    "format-2/laptop,"
+    "format-2/laptop,",
+    "format-3/laptop,"
   })
   void survivesACrashAtEachStep(String name, NameCommit windowsCommit) throws IOException {
     MemoryDisk released = loadFixture(name);
@@ -78,7 +79,7 @@ class MigrationTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"format-1/tablet", "format-2/tablet"})
+  @CsvSource({"format-1/tablet", "format-2/tablet", "format-3/tablet"})
   void fullDiskLeavesEveryFileConvertedOrNone(String name) throws IOException {
     MemoryDisk released = loadFixture(name);
     int failureCount = 0;
@@ -104,7 +105,7 @@ class MigrationTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"format-1/tablet", "format-2/tablet"})
+  @CsvSource({"format-1/tablet", "format-2/tablet", "format-3/tablet"})
   void manifestWithOnlyItsFirstCopyIsConverted(String name) throws IOException {
     MemoryDisk disk = loadFixture(name);
     Document expected = openOrRepair(disk.copyAfterKill());

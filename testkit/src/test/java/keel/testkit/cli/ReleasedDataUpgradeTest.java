@@ -30,12 +30,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Runs this build on the data that format 2 wrote; see testkit/fixtures/README.md. */
-class FormatTwoUpgradeTest {
-  private static final Path FIXTURES = Launcher.findCheckout().resolve("testkit/fixtures/format-2");
+/** Runs this build on the data that formats 2 and 3 wrote; see testkit/fixtures/README.md. */
+class ReleasedDataUpgradeTest {
+  private static final Path FIXTURES = Launcher.findCheckout().resolve("testkit/fixtures");
 
   @TempDir Path directory;
   private Workspace workspace;
+  private Path fixtures = FIXTURES.resolve("format-2");
 
   @BeforeEach
   void createWorkspace() {
@@ -48,20 +49,32 @@ class FormatTwoUpgradeTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"workstation", "laptop", "tablet", "backup"})
-  void directoryOpensWhole(String name) throws Exception {
+  @CsvSource({
+    "2, workstation",
+    "2, laptop",
+    "2, tablet",
+    "2, backup",
+    "3, workstation",
+    "3, laptop",
+    "3, tablet",
+    "3, backup"
+  })
+  void directoryOpensWhole(int formatVersion, String name) throws Exception {
+    selectFormat(formatVersion);
     Path data = copyFixture(name);
     PeerClient client = workspace.startPeer(data).createClient();
 
-    assertThat(FIXTURES.resolve("expected", name, "version.txt"))
+    assertThat(fixtures.resolve("expected", name, "version.txt"))
         .hasContent(client.getStatus().get("version").asText());
-    // Format 2 exported no positions of deleted nodes or retained cells, and no marks of sides.
     List<JsonNode> lines = Json.parseLines(client.getExport("all"));
-    lines.forEach(
-        line -> line.path("conflicts").forEach(item -> ((ObjectNode) item).remove("sides")));
-    assertThat(lines)
-        .<JsonNode>map(line -> ((ObjectNode) line).remove(List.of("index", "column")))
-        .containsExactlyElementsOf(readExpected(name, "export"));
+    if (formatVersion == 2) {
+      // It exported no positions of deleted nodes or retained cells, and no marks of sides.
+      for (JsonNode line : lines) {
+        line.path("conflicts").forEach(item -> ((ObjectNode) item).remove("sides"));
+        ((ObjectNode) line).remove(List.of("index", "column"));
+      }
+    }
+    assertThat(lines).containsExactlyElementsOf(readExpected(name, "export"));
     assertThat(client.getJson("/conflicts?limit=1000").findValuesAsText("node"))
         .containsAll(
             readExpected(name, "conflicts").stream()
@@ -84,8 +97,10 @@ class FormatTwoUpgradeTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"laptop", "backup", "publisher"})
-  void releasesKeepTheirBytesOnTheIssuerAndOnAJoiner(String name) throws Exception {
+  @CsvSource({"2, laptop", "2, backup", "2, publisher", "3, laptop", "3, backup", "3, publisher"})
+  void releasesKeepTheirBytesOnTheIssuerAndOnAJoiner(int formatVersion, String name)
+      throws Exception {
+    selectFormat(formatVersion);
     Path data = copyFixture(name);
     assertReleases(name, data);
     workspace.startPeer(data).createClient();
@@ -98,8 +113,10 @@ class FormatTwoUpgradeTest {
     assertReleases(name, joined);
   }
 
-  @Test
-  void peersConvergeWithTheirUnsentEditsAndReleases() throws Exception {
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void peersConvergeWithTheirUnsentEditsAndReleases(int formatVersion) throws Exception {
+    selectFormat(formatVersion);
     PeerProcess workstation = workspace.startPeer(copyFixture("workstation"));
     List<PeerClient> clients = new ArrayList<>(List.of(workstation.createClient()));
     for (String name : List.of("laptop", "tablet")) {
@@ -168,12 +185,16 @@ class FormatTwoUpgradeTest {
     }
   }
 
+  private void selectFormat(int formatVersion) {
+    fixtures = FIXTURES.resolve("format-" + formatVersion);
+  }
+
   private Path copyFixture(String name) throws IOException {
-    Directories.copyRecursively(FIXTURES.resolve(name), directory.resolve(name));
+    Directories.copyRecursively(fixtures.resolve(name), directory.resolve(name));
     return directory.resolve(name);
   }
 
-  private static void assertReleases(String name, Path data) throws Exception {
+  private void assertReleases(String name, Path data) throws Exception {
     List<JsonNode> releases = readExpected(name, "releases");
     assertThat(releases).isNotEmpty();
     for (JsonNode release : releases) {
@@ -188,7 +209,7 @@ class FormatTwoUpgradeTest {
     }
   }
 
-  private static List<JsonNode> readExpected(String name, String list) throws IOException {
-    return Json.parseLines(Files.readString(FIXTURES.resolve("expected", name, list + ".jsonl")));
+  private List<JsonNode> readExpected(String name, String list) throws IOException {
+    return Json.parseLines(Files.readString(fixtures.resolve("expected", name, list + ".jsonl")));
   }
 }
