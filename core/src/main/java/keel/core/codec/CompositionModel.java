@@ -1,5 +1,6 @@
 package keel.core.codec;
 
+import keel.core.state.EntryKind;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +36,7 @@ final class CompositionModel {
   /** From this code on: twice the kind of an inserted entry, plus 1 if it has a scope. */
   static final int FIRST_ENTRY = 6;
 
-  static final int STEP_COUNT = FIRST_ENTRY + 2 * (EntryEncoder.KIND_MASK + 1);
+  static final int STEP_COUNT = FIRST_ENTRY + 2 * EntryKind.MAX_KIND_COUNT;
 
   // The codes of ids. A new id is in the composed range of its site.
   static final int NO_ID = 0;
@@ -82,12 +83,13 @@ final class CompositionModel {
 
   static int toStep(int entryTag) {
     return FIRST_ENTRY
-        + 2 * (entryTag & EntryEncoder.KIND_MASK)
-        + entryTag / EntryEncoder.HAS_SCOPE;
+        + 2 * EntryEncoder.decodeKindOrdinal(entryTag)
+        + (entryTag & EntryEncoder.HAS_SCOPE) / EntryEncoder.HAS_SCOPE;
   }
 
   static int toEntryTag(int step) {
-    return (step - FIRST_ENTRY) / 2 + (step - FIRST_ENTRY) % 2 * EntryEncoder.HAS_SCOPE;
+    return EntryEncoder.encodeKindOrdinal((step - FIRST_ENTRY) / 2)
+        + (step - FIRST_ENTRY) % 2 * EntryEncoder.HAS_SCOPE;
   }
 
   void startStep(int step) {

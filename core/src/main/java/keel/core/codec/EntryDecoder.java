@@ -77,12 +77,12 @@ abstract class EntryDecoder {
 
   /** Reads the entry that follows {@code tag}. */
   final Entry readEntry(int tag) {
-    int ordinal = tag & ~EntryEncoder.HAS_SCOPE;
-    if (ordinal > EntryKind.CHARACTER.ordinal()) {
+    int ordinal = EntryEncoder.decodeKindOrdinal(tag);
+    if (ordinal > EntryKind.CHARACTER.ordinal() || (tag & EntryEncoder.IS_INHERITED) != 0) {
       throw new MalformedDataException("entry with unknown tag " + tag);
     }
     Entry entry = readFields(EntryKind.fromOrdinal(ordinal));
-    return ordinal == tag ? entry : readScope(entry);
+    return (tag & EntryEncoder.HAS_SCOPE) == 0 ? entry : readScope(entry);
   }
 
   private Entry readScope(Entry entry) {

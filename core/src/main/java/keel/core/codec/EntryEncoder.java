@@ -22,8 +22,13 @@ abstract class EntryEncoder {
   /** Precedes both, if the entry {@code isReopened}. */
   static final int REOPENED_SIDES = 1;
 
-  /** The bits of an entry's tag that hold its kind. */
-  static final int KIND_MASK = 31;
+  /** The bits of an entry's tag that hold bits 0 to 4 of its kind's ordinal. */
+  private static final int LOW_KIND_MASK = 31;
+
+  /** The bit of an entry's tag that holds bit 5 of that ordinal. It is 0 in formats 1 to 3. */
+  private static final int HIGH_KIND_BIT = 128;
+
+  private static final int HIGH_KIND_SHIFT = 2;
 
   /** In a stored record, the tag of an entry that the node inherits. */
   static final int IS_INHERITED = 32;
@@ -46,6 +51,15 @@ abstract class EntryEncoder {
   private static final int[] NO_KEY = {};
 
   private int[] previousKey = NO_KEY;
+
+  /** Returns the tag, without flags, of the kind with {@code ordinal}. */
+  static int encodeKindOrdinal(int ordinal) {
+    return (ordinal & LOW_KIND_MASK) | ((ordinal << HIGH_KIND_SHIFT) & HIGH_KIND_BIT);
+  }
+
+  static int decodeKindOrdinal(int tag) {
+    return (tag & LOW_KIND_MASK) | ((tag & HIGH_KIND_BIT) >> HIGH_KIND_SHIFT);
+  }
 
   abstract void writeEntryTag(int tag);
 
@@ -115,7 +129,7 @@ abstract class EntryEncoder {
     long[] ids = getScopeIds(entry);
     boolean isWeak = entry instanceof Entry.DeleteMarker marker && marker.isWeak();
     boolean hasScope = isWeak || !extent.isUnbounded() || ids.length > 0;
-    writeEntryTag(entry.kind().ordinal() | flags | (hasScope ? HAS_SCOPE : 0));
+    writeEntryTag(encodeKindOrdinal(entry.kind().ordinal()) | flags | (hasScope ? HAS_SCOPE : 0));
     writeFields(entry);
     if (hasScope) {
       writeScope(extent, ids, isWeak);

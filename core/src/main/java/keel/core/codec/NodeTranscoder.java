@@ -167,7 +167,7 @@ final class NodeTranscoder {
     int context = MAX_KIND_CONTEXT + 1;
     for (long count = entryCount; count > 0; count--) {
       int tag = fields.copyByte(entryKinds[context]);
-      EntryKind kind = EntryKind.fromOrdinal(tag & EntryEncoder.KIND_MASK);
+      EntryKind kind = EntryKind.fromOrdinal(EntryEncoder.decodeKindOrdinal(tag));
       context = Math.min(kind.ordinal(), MAX_KIND_CONTEXT);
       id = fields.copyId(entryIds[context], kind == EntryKind.ORIGIN ? id : node);
       copyEntryFields(kind, id, timestamps[context]);

@@ -47,7 +47,7 @@ final class EntryIntegrator {
    * Removes the entry {@code entryId} if its kind is in {@code kindMask}, and returns that kind.
    * Returns null for a no-op, as when a concurrent edit has removed the entry.
    */
-  @Nullable EntryKind removeEntry(Node node, long entryId, int kindMask) {
+  @Nullable EntryKind removeEntry(Node node, long entryId, long kindMask) {
     int index = order.findEntry(node, entryId);
     if (index < 0 || (node.getKind(index).getMask() & kindMask) == 0) {
       return null;

@@ -36,10 +36,13 @@ public enum EntryKind {
   /** Held in a {@link Text}, not in the entry array. It stays last: its ordinal is not stored. */
   CHARACTER;
 
-  public static final int ALL_MASK = -1;
+  /** A mask has one bit for each kind and one for their end. A stored tag has 6 ordinal bits. */
+  public static final int MAX_KIND_COUNT = Long.SIZE - 1;
+
+  public static final long ALL_MASK = -1;
 
   /** The kinds whose steps read and change nothing but their own node. */
-  public static final int CONTENT_MASK =
+  public static final long CONTENT_MASK =
       LABEL.getMask()
           | WORD_CHANGE.getMask()
           | TEXT_HEAD.getMask()
@@ -50,12 +53,24 @@ public enum EntryKind {
 
   private static final EntryKind[] VALUES = values();
 
+  static {
+    checkKindCount(VALUES.length);
+  }
+
+  /** Java reduces a shift distance modulo 64, so further kinds would share a bit of the mask. */
+  static void checkKindCount(int kindCount) {
+    if (kindCount > MAX_KIND_COUNT) {
+      throw new IllegalStateException(
+          "kindCount " + kindCount + " exceeds the " + MAX_KIND_COUNT + " of a mask and a tag");
+    }
+  }
+
   public static EntryKind fromOrdinal(int ordinal) {
     return VALUES[ordinal];
   }
 
-  public int getMask() {
-    return 1 << ordinal();
+  public long getMask() {
+    return 1L << ordinal();
   }
 
   public boolean isContent() {

@@ -101,7 +101,7 @@ public final class Node {
 
   private Entry[] entries;
 
-  private int kindMask;
+  private long kindMask;
   private @Nullable Inheritance inheritance;
 
   // Derived from the entries on demand.
@@ -133,7 +133,7 @@ public final class Node {
     this.textFamily = textFamily;
     this.entries = entries;
     for (int index = 0; index < entries.length; index++) {
-      kindMask |= 1 << getKindAt(index);
+      kindMask |= 1L << getKindAt(index);
     }
     this.placement = placement;
     this.text = text;
@@ -262,7 +262,7 @@ public final class Node {
     result[index] = entry;
     System.arraycopy(entries, index, result, index + 1, entries.length - index);
     entries = result;
-    kindMask |= 1 << getKindAt(index);
+    kindMask |= 1L << getKindAt(index);
     discardDerivedLists(getKind(index));
   }
 
@@ -275,7 +275,7 @@ public final class Node {
     entries = result;
     if ((index == 0 || getKindAt(index - 1) != kind)
         && (index == result.length || getKindAt(index) != kind)) {
-      kindMask &= ~(1 << kind);
+      kindMask &= ~(1L << kind);
     }
     discardDerivedLists(EntryKind.fromOrdinal(kind));
     return EntryKind.fromOrdinal(kind);
@@ -553,7 +553,7 @@ public final class Node {
   }
 
   private int countKindsBelow(int ordinal) {
-    if ((kindMask & ((1 << ordinal) - 1)) == 0) {
+    if ((kindMask & ((1L << ordinal) - 1)) == 0) {
       return 0;
     }
     int low = kindMask >>> ordinal == 0 ? entries.length : 1;

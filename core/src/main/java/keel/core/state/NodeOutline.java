@@ -18,7 +18,7 @@ public final class NodeOutline {
   }
 
   /** The kinds of entries that rule {@link #isPlain} out. */
-  public static final int NON_PLAIN_MASK =
+  public static final long NON_PLAIN_MASK =
       EntryKind.DELETE.getMask()
           | EntryKind.SKIP.getMask()
           | EntryKind.UNDO.getMask()
