@@ -845,7 +845,8 @@ components:
     ConflictKind:
       enum:
         [concurrent_move, rejected_move, concurrent_label, concurrent_attribute, concurrent_text,
-         concurrent_split, concurrent_join, moved_while_deleted, edited_while_deleted, repeated_request, changed_order]
+         concurrent_split, concurrent_join, moved_while_deleted, edited_while_deleted, repeated_request, changed_order,
+         concurrent_choice]
     Operation:
       description: Offsets count UTF-16 code units. A null `after` means first, and an absent one last.
       oneOf:
@@ -1503,7 +1504,7 @@ components:
       type: object
       required: [action, entry, value, target]
       properties:
-        action: { enum: [move, delete, split, edit, join, insert, crossing_move, regroup] }
+        action: { enum: [move, delete, split, edit, join, insert, crossing_move, regroup, keep, restore] }
         entry: { type: string }
         value: { type: [string, "null"] }
         marks: { type: array, items: { $ref: "#/components/schemas/Mark" }, description: Those of a text that the node does not show }

@@ -15,6 +15,5 @@ The intention checker and independent testers (models) found these. Each has an 
 | A reused row that is restored after a column command has the former columns. | None | Counting deleted references would refuse column commands for good. |
 | The copy in a moved row keeps a concurrently deleted column, marked as retained. | None | |
 | A joined paragraph that is separated misses a concurrent change of its host's attribute, with no conflict. | None | |
-| An attribute value that a resolution gave a split-off part stays after its concurrent correction or undo, with no conflict. | None | No fix was attempted. |
 
 Interleaving at deep nesting has no test: it did not show at 501 to 601 nested inserts, or after 100 splits. At 800 nested inserts, the insert is refused.

@@ -19,4 +19,4 @@
 - **Tests.** `ConflictChoiceTest` and `QuantityMergeTest`.
 - **Undone.** Writing a dismissed label or attribute again revived one that a colleague had removed or undone, with no conflict. An independent tester of the fix (a model) found that.
 - **Failed attempt.** Dismissing a `concurrent_move` by a choice of its shown side reordered siblings (`LocalEditPropertiesTest`) and conflicted with a deletion (`JoinTest`).
-- **Open.** Dismissals of labels, attributes and moves, and with no attempt that of a `changed_order`. `ConflictChoiceTest` has the expected failures.
+- **Other kinds.** See [choices.md](choices.md).

@@ -27,7 +27,9 @@ public record Conflict(
     EDITED_WHILE_DELETED,
     CONCURRENT_JOIN,
     REPEATED_REQUEST,
-    CHANGED_ORDER
+    CHANGED_ORDER,
+    /** Reviewers have closed a conflict that is not about a value or position in different ways. */
+    CONCURRENT_CHOICE
   }
 
   /** What one party did; the lower-case name is the name in the HTTP interface. */
@@ -41,7 +43,11 @@ public record Conflict(
     /** Moved the side's target into the node, so that the rejected move would be a cycle. */
     CROSSING_MOVE,
     /** Moved the side's target to another parent without changing the document order. */
-    REGROUP
+    REGROUP,
+    /** Closed a conflict without a change. */
+    KEEP,
+    /** Closed a conflict by restoring or separating the side's target. */
+    RESTORE
   }
 
   /**

@@ -11,6 +11,7 @@ import keel.core.Edit;
 import keel.core.MalformedDataException;
 import keel.core.Mark;
 import keel.core.MergeRules;
+import keel.core.state.ChoiceOutcome;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.Extent;
@@ -136,6 +137,7 @@ abstract class EntryDecoder {
       case REPETITION -> new Entry.Repetition(id, readId(), readId());
       case RETRACTION -> new Entry.Retraction(id, readId());
       case RELEASE -> readRelease(id);
+      case CHOICE -> new Entry.Choice(id, readTimestamp(id), readLong(), readOutcome());
       case DISMISSAL -> new Entry.Dismissal(id, readLong());
       case CHILD_BOUNDARY, TEXT_BOUNDARY ->
           new Entry.Boundary(id, kind, readKey(), readId(), PackedIds.NONE);
@@ -178,6 +180,18 @@ abstract class EntryDecoder {
       readSegment(key, at);
     }
     return key;
+  }
+
+  private ChoiceOutcome readOutcome() {
+    ChoiceOutcome.Type[] types = ChoiceOutcome.Type.values();
+    ChoiceOutcome.Type type = types[readInt(types.length - 1)];
+    return new ChoiceOutcome(
+        type,
+        readInt(Integer.MAX_VALUE),
+        readContent(),
+        readContent(),
+        readId(),
+        type == ChoiceOutcome.Type.POSITION ? readKey() : null);
   }
 
   private Entry readOrigin(long id) {

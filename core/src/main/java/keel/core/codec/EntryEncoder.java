@@ -3,6 +3,7 @@ package keel.core.codec;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Map;
 import keel.core.Mark;
+import keel.core.state.ChoiceOutcome;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.Extent;
@@ -199,6 +200,7 @@ abstract class EntryEncoder {
       }
       case RETRACTION -> writeId(((Entry.Retraction) entry).origin());
       case RELEASE -> writeRelease((Entry.ReleaseMarker) entry);
+      case CHOICE -> writeChoice((Entry.Choice) entry);
       case DISMISSAL -> writeLong(((Entry.Dismissal) entry).fingerprint());
       case CHILD_BOUNDARY, TEXT_BOUNDARY -> {
         Entry.Boundary boundary = (Entry.Boundary) entry;
@@ -265,6 +267,20 @@ abstract class EntryEncoder {
     writeContent(release.sha256());
     writeNumber(
         (release.rules().ordinal() << EntryDecoder.CONFLICT_COUNT_BITS) | release.conflictCount());
+  }
+
+  private void writeChoice(Entry.Choice choice) {
+    ChoiceOutcome outcome = choice.outcome();
+    writeTimestamp(choice.timestamp(), choice.id());
+    writeLong(choice.fingerprint());
+    writeNumber(outcome.type().ordinal());
+    writeNumber(outcome.sideIndex());
+    writeContent(outcome.name());
+    writeContent(outcome.value());
+    writeId(outcome.reference());
+    if (outcome.key() != null) {
+      writeKey(outcome.key());
+    }
   }
 
   private void writeValue(Entry.Value value) {

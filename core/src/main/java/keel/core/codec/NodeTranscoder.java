@@ -3,6 +3,7 @@ package keel.core.codec;
 import keel.core.Hashes;
 import keel.core.MalformedDataException;
 import keel.core.RecordScan;
+import keel.core.state.ChoiceOutcome;
 import keel.core.state.EntryKind;
 import keel.core.state.PackedIds;
 
@@ -237,6 +238,7 @@ final class NodeTranscoder {
         fields.copyString();
         fields.copyVarint(otherNumbers);
       }
+      case CHOICE -> copyChoice(id, entryTimestamps);
       case DISMISSAL -> copyLong();
       case CHILD_BOUNDARY, TEXT_BOUNDARY -> {
         otherKeys.copyKey(id, 0, id);
@@ -269,6 +271,19 @@ final class NodeTranscoder {
       }
       case CHARACTER ->
           throw new MalformedDataException("entry of kind " + kind + " outside the runs");
+    }
+  }
+
+  private void copyChoice(long id, Column entryTimestamps) {
+    copyTimestamp(entryTimestamps, id);
+    copyLong();
+    long type = fields.copyVarint(otherNumbers);
+    fields.copyVarint(otherNumbers);
+    fields.copyString();
+    fields.copyString();
+    fields.copyId(otherIds, id);
+    if (type == ChoiceOutcome.Type.POSITION.ordinal()) {
+      otherKeys.copyKey(id, 0, id);
     }
   }
 

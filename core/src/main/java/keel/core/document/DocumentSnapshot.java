@@ -42,6 +42,7 @@ import keel.core.state.NodeOutline;
 import keel.core.state.NodeSource;
 import keel.core.state.PackedIds;
 import keel.core.tree.Candidates;
+import keel.core.tree.ChoiceConflicts;
 import keel.core.tree.Joins;
 import keel.core.tree.NodeViews;
 import keel.core.tree.Placements;
@@ -280,13 +281,11 @@ public final class DocumentSnapshot extends StateView {
    */
   public @Nullable Position findMovePosition(Id id, Id entry) {
     Node node = lookUp(id);
-    for (Entry other : node.getEffectiveEntries()) {
-      if (other instanceof Entry.Placement placement
-          && header.sites.unpack(other.id()).equals(entry)) {
-        return Placements.findPosition(nodes, node, placement);
-      }
-    }
-    return null;
+    Entry.Placement placement =
+        header.version.contains(entry)
+            ? ChoiceConflicts.findPlacement(node, header.sites.pack(entry))
+            : null;
+    return placement == null ? null : Placements.findPosition(nodes, node, placement);
   }
 
   @Override

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** Dismisses conflicts and chooses their sides. An undo reopens them. */
 record ConflictOperations(
     EditContext edit,
+    ChoiceRecorder choices,
     ValueOperations values,
     MoveConflictResolver moves,
     TextConflictResolver texts) {
@@ -62,6 +63,7 @@ record ConflictOperations(
       }
     }
     setDismissed(node, ConflictFinder.getFingerprint(conflict), true);
+    choices.recordDismissal(node, conflict);
   }
 
   void resolveConflict(String conflictId, int sideIndex) {
@@ -74,15 +76,24 @@ record ConflictOperations(
           "side=" + sideIndex + ", expected 0 to " + (conflict.sides().size() - 1));
     }
     Conflict.Side side = conflict.sides().get(sideIndex);
-    String value = side.value();
     Node node = edit.getNode(conflict.node());
     if (side.action() == Conflict.Action.CROSSING_MOVE) {
       dismissConflict(conflictId);
       moves.confirmMove(edit.getNode(Objects.requireNonNull(side.target())));
     } else if (conflict.kind() == Conflict.Kind.CHANGED_ORDER && sideIndex == 0) {
       dismissConflict(conflictId);
-    } else if (conflict.kind() == Conflict.Kind.CHANGED_ORDER
-        && side.action() == Conflict.Action.INSERT) {
+    } else if (conflict.kind() == Conflict.Kind.CONCURRENT_TEXT && side.value() != null) {
+      texts.resolveConflict(node, conflict, sideIndex);
+    } else {
+      applySide(node, conflict, sideIndex);
+      choices.recordResolution(node, conflict, sideIndex);
+    }
+  }
+
+  private void applySide(Node node, Conflict conflict, int sideIndex) {
+    Conflict.Side side = conflict.sides().get(sideIndex);
+    String value = side.value();
+    if (conflict.kind() == Conflict.Kind.CHANGED_ORDER && side.action() == Conflict.Action.INSERT) {
       moves.restoreOrder(node);
     } else if (conflict.kind() == Conflict.Kind.CONCURRENT_MOVE
         || conflict.kind() == Conflict.Kind.REJECTED_MOVE) {
@@ -95,9 +106,7 @@ record ConflictOperations(
       }
     } else if (value == null) {
       throw Arguments.createBadRequest(
-          "conflict '" + conflictId + "' has no value or position to choose; dismiss it");
-    } else if (conflict.kind() == Conflict.Kind.CONCURRENT_TEXT) {
-      texts.resolveConflict(node, conflict, sideIndex);
+          "conflict '" + conflict.id() + "' has no value or position to choose; dismiss it");
     } else if (conflict.attribute() == null) {
       values.setLabel(node, value, null);
     } else {

@@ -89,6 +89,7 @@ public final class EditBuilder {
     conflicts =
         new ConflictOperations(
             edit,
+            new ChoiceRecorder(edit),
             values,
             new MoveConflictResolver(edit, moves),
             new TextConflictResolver(
@@ -233,6 +234,7 @@ public final class EditBuilder {
   }
 
   public Edit finish(long wallClockMillis, String author) {
+    conflicts.choices().finishDismissals();
     edit.texts.finish();
     return edit.finish(wallClockMillis, Arguments.checkText("author", author));
   }
@@ -468,6 +470,7 @@ public final class EditBuilder {
           keeps.setKept(node, isPresent);
         }
       }
+      case Entry.Choice choice -> conflicts.choices().setChoicePresent(node, choice, isPresent);
       default -> conflicts.setDismissed(node, ((Entry.Dismissal) entry).fingerprint(), isPresent);
     }
   }

@@ -192,7 +192,7 @@ final class InverseRecorder implements StepSink {
         step.run();
         resizes.addRange(MarkResizes.getRange(tombstone));
       }
-      case Entry.Dismissal _ when !createdIds.contains(node.id) -> {
+      case Entry.Dismissal _, Entry.Choice _ when !createdIds.contains(node.id) -> {
         step.run();
         addInverse(new Inverse.RevertEntry(node.id, entry, isInsert));
       }

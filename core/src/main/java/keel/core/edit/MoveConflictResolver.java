@@ -8,6 +8,7 @@ import keel.core.Position;
 import keel.core.state.Entry;
 import keel.core.state.Node;
 import keel.core.tree.Candidates;
+import keel.core.tree.ChoiceConflicts;
 import keel.core.tree.Displacement;
 import keel.core.tree.Placements;
 
@@ -15,7 +16,8 @@ import keel.core.tree.Placements;
 record MoveConflictResolver(EditContext edit, MoveOperations moves) {
   /** For a rejected move, first takes back the move that it crossed. */
   void applyMove(Node node, Conflict conflict, Conflict.Side side) {
-    Entry.Placement target = Placements.getPlacement(node, edit.sites.pack(side.entry()));
+    Entry.Placement target =
+        Objects.requireNonNull(ChoiceConflicts.findPlacement(node, edit.sites.pack(side.entry())));
     Node crossing = Placements.findCrossingNode(edit.nodes, node, target);
     if (crossing != null && conflict.kind() == Conflict.Kind.REJECTED_MOVE) {
       Entry.Placement previous = Candidates.getNext(crossing, crossing.placement);

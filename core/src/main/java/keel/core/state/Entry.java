@@ -354,6 +354,18 @@ public sealed interface Entry {
   }
 
   /**
+   * Records how a reviewer closed the conflict with {@code fingerprint}. It changes no content.
+   *
+   * @param timestamp that of the reviewer's edit; a redo keeps it
+   */
+  record Choice(long id, long timestamp, long fingerprint, ChoiceOutcome outcome) implements Entry {
+    @Override
+    public EntryKind kind() {
+      return EntryKind.CHOICE;
+    }
+  }
+
+  /**
    * Gives the family's children or characters from {@code key} to the next boundary to a member.
    * Each edit that relies on the boundary adds a copy, which survives a concurrent undo of the
    * split.

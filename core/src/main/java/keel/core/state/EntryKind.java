@@ -33,6 +33,7 @@ public enum EntryKind {
   RELEASE,
   CROSSING,
   CROSSING_CONTEXT,
+  CHOICE,
   /** Held in a {@link Text}, not in the entry array. It stays last: its ordinal is not stored. */
   CHARACTER;
 

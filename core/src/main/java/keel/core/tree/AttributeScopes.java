@@ -103,7 +103,7 @@ public final class AttributeScopes {
         for (String name : names) {
           if (Arrays.equals(scope.key(), createKey(name))
               && !Objects.equals(attributes.get(name), partAttributes.get(name))
-              && !hasChosenValue(part, name, scope)) {
+              && !hasChosenValue(node, part, name, scope)) {
             Conflict.Side change =
                 new Conflict.Side(
                     Conflict.Action.EDIT,
@@ -126,13 +126,17 @@ public final class AttributeScopes {
 
   /**
    * Returns whether the splitter saw the change with {@code scope}, or someone has set {@code name}
-   * on {@code part}.
+   * on {@code part}. A choice to follow {@code node} is no value of the part's own.
    */
-  private static boolean hasChosenValue(Node part, String name, Entry scope) {
+  private static boolean hasChosenValue(Node node, Node part, String name, Entry scope) {
     return listRecords(part).stream()
             .anyMatch(each -> !isScope(each) && PackedIds.isCovered(scope.id(), each.context()))
         || part.getValues(EntryKind.ATTRIBUTE).stream()
-            .anyMatch(value -> value.name().equals(name) && !value.isInitial());
+            .anyMatch(
+                value ->
+                    value.name().equals(name)
+                        && !value.isInitial()
+                        && !ChoiceConflicts.isCopiedToParts(node, value));
   }
 
   /** Returns the visible parts whose content the author of {@code scope} saw in {@code node}. */

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import keel.core.Conflict;
 import keel.core.Hashes;
 import keel.core.Id;
@@ -84,6 +85,7 @@ public final class ConflictFinder {
     if (!finder.isJoined) {
       tree.addUnseenRegroupingConflict();
     }
+    finder.addChoiceConflicts();
     return finder.conflicts;
   }
 
@@ -112,7 +114,12 @@ public final class ConflictFinder {
     if (!finder.isJoined) {
       finder.addTextConflicts();
     }
-    finder.conflicts.removeIf(conflict -> isDismissed(node, getFingerprint(conflict)));
+    finder.addChoiceConflicts();
+    finder.conflicts.removeIf(
+        conflict ->
+            conflict.kind() == Conflict.Kind.CONCURRENT_MOVE
+                || conflict.kind() == Conflict.Kind.CONCURRENT_CHOICE
+                || isDismissed(node, getFingerprint(conflict)));
     return finder.conflicts;
   }
 
@@ -131,6 +138,7 @@ public final class ConflictFinder {
         || node.hasDerivedText()
         || node.hasKind(EntryKind.TEXT_SIDE)
         || node.hasKind(EntryKind.REPETITION)
+        || ChoiceConflicts.hasDisagreement(node)
         || !SeparatedInserts.listUnseenKeeps(node).isEmpty()
         || SeparatedInserts.mayHaveUndoneMove(node)
         || RowCopies.isCopy(node)
@@ -181,6 +189,32 @@ public final class ConflictFinder {
                     createEditSide(pair.secondEdit(), null)))
         .distinct()
         .forEach(sides -> addConflict(Conflict.Kind.REPEATED_REQUEST, sides));
+  }
+
+  /** Two choices that have each written a value or a move are already listed as those. */
+  private void addChoiceConflicts() {
+    if (!ChoiceConflicts.hasDisagreement(node)) {
+      return;
+    }
+    for (ChoiceConflicts.Disagreement each : ChoiceConflicts.findDisagreements(nodes, node)) {
+      if (each.kind() == Conflict.Kind.CONCURRENT_CHOICE
+          || conflicts.stream()
+              .noneMatch(
+                  listed ->
+                      listed.kind() == each.kind()
+                          && Objects.equals(listed.attribute(), each.attribute())
+                          && each.sides().stream().allMatch(side -> hasEqualSide(listed, side)))) {
+        addConflict(each.kind(), each.attribute(), 0, 0, each.sides(), 0);
+      }
+    }
+  }
+
+  private static boolean hasEqualSide(Conflict conflict, Conflict.Side side) {
+    return conflict.sides().stream()
+        .anyMatch(
+            other ->
+                Objects.equals(other.value(), side.value())
+                    && Objects.equals(other.target(), side.target()));
   }
 
   private void addValueConflicts(EntryKind kind) {

@@ -150,11 +150,7 @@ class AttributeSplitTest {
         .assertConflicts("concurrent_split:a");
   }
 
-  /** See journal/bug-open-tree-faults.md. */
   @Test
-  @ExpectedToFail(
-      value = "a resolution closes the conflict whichever value its author saw",
-      withExceptions = AssertionError.class)
   void correctionDuringAResolutionIsListed() {
     List<Peer> peers = Scenario.createPeers(TREE, 2);
     Peer resolver = peers.getFirst();

@@ -32,22 +32,17 @@ class ConflictChoiceTest {
     assertThat(first.getNode("n").attributes()).isEmpty();
   }
 
-  /** See journal/bug-opposite-resolutions.md. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void dismissalOfALabelConflictsWithAnOppositeChoice() {
     assertOppositeChoiceConflicts("label");
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void dismissalOfAnAttributeConflictsWithAnOppositeChoice() {
     assertOppositeChoiceConflicts("attribute");
   }
 
-  /** See journal/bug-opposite-resolutions.md. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void dismissalOfAMoveConflictsWithAnOppositeChoice() {
     assertOppositeChoiceConflicts("move");
   }
@@ -176,9 +171,7 @@ class ConflictChoiceTest {
     assertThat(first.getText("u")).isEqualTo("Use 55 Nm here.");
   }
 
-  /** See journal/bug-opposite-resolutions.md. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void oppositeChoicesOfAnOrderConflict() {
     first.moveNode("B", "A", 0);
     second.insertNode("R", 3, "w");
