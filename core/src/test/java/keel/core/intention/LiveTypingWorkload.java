@@ -144,11 +144,15 @@ final class LiveTypingWorkload extends Workload {
     history.addCount(IntentionChecker.NEEDLESS_CONFLICTS, view.conflicts.size());
   }
 
-  /** Keys that are a minute apart are not live typing, so they may conflict beside a number. */
+  /**
+   * Keys that are a minute apart may conflict beside a number. A side is its typist's whole
+   * version, in which a word adjoins another typist's until one of them has typed the space.
+   */
   private void checkWordsAreShownOrListed(View view) {
+    String text = String.join(" ", view.words) + " " + String.join(" ", view.listSideWords());
     for (Typist typist : typists.values()) {
       for (String word : View.splitWords(Objects.requireNonNullElse(typist.sentence, ""))) {
-        if (!view.words.contains(word) && !view.listSideWords().contains(word)) {
+        if (!text.contains(word)) {
           throw new Violation("lost word", word);
         }
       }
