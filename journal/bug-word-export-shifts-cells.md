@@ -24,4 +24,12 @@ and none gives 2.17 its second heading row.
 
 `xreflabel` on the step makes Pandoc print its number. But an import of that XML keeps the number, so it read "Repeat Step 1" for step 2.
 
-**Test.** `TableModelTest.wordDocumentKeepsSpansHeadingsAndReferences`; `wordDocumentFromXmlKeeps…` is expected to fail.
+**Decision.** The expected-to-fail test of the 0.2.0 command is deleted. It tested Pandoc's DocBook reader, not Keel: the XML is valid and
+has the span, the heading rows and the reference, and the table above shows that no other form suits both versions. No page recommends
+that command, and `docs/formats.md` warns against it.
+
+**The import through Pandoc is withdrawn too.** A tester (a model) found that Pandoc's DocBook lacks a Word file's merged cells
+(2.17.1.1 and 3.12.1) and text boxes (2.17.1.1), and takes unaccepted tracked changes as text. Keel never sees that content, so it cannot
+report the loss. The docs and the error message no longer suggest the route, for Markdown either.
+
+**Test.** `TableModelTest.wordDocumentKeepsSpansHeadingsAndReferences` checks the one route that remains, from the HTML export.

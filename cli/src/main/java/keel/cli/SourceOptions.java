@@ -44,6 +44,7 @@ final class SourceOptions {
                 sourceRoot,
                 this::countBytes,
                 allowsMissingFiles ? message -> System.err.println("warning: " + message) : null));
+    manual.warnings().forEach(message -> System.err.println("warning: " + message));
     List<String> warnings = manual.pictures().listWarnings();
     warnings.forEach(message -> System.err.println("warning: " + message));
     if (!warnings.isEmpty()) {

@@ -142,7 +142,6 @@ public final class Formats {
     throw new ImportException(
         file,
         1,
-        "the file is neither XML nor JSON Lines; convert Word or Markdown with"
-            + " `pandoc --standalone --to docbook5`");
+        "the file is neither XML nor JSON Lines; Keel does not import Word documents, and reads Markdown only as a topic of a DITA map");
   }
 }

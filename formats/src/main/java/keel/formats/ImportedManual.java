@@ -9,9 +9,18 @@ import keel.core.NodeContent;
  * @param root every node, with those of the memory area
  * @param deletedIndexes the preorder indexes, within {@code root}, of the subtrees that belong in
  *     the memory area
+ * @param warnings a message for each printed file whose format is not read
  */
 public record ImportedManual(
-    NodeContent root, List<Integer> deletedIndexes, ImportedPictures pictures) {
+    NodeContent root,
+    List<Integer> deletedIndexes,
+    ImportedPictures pictures,
+    List<String> warnings) {
+  /** Creates a manual without warnings. */
+  public ImportedManual(NodeContent root, List<Integer> deletedIndexes, ImportedPictures pictures) {
+    this(root, deletedIndexes, pictures, List.of());
+  }
+
   /** Creates a manual without pictures. */
   public ImportedManual(NodeContent root, List<Integer> deletedIndexes) {
     this(root, deletedIndexes, new ImportedPictures());

@@ -157,4 +157,24 @@ class ApplicabilityTest {
             formatTopic("a", "<p><ph keyref='k'/></p>"));
     assertThat(printText(document)).endsWith("33 [product: tug]");
   }
+
+  @Test
+  void procedureHasTheWarningsAndImportantNotesOfItsEnclosingSections() throws IOException {
+    Document document =
+        SourceFixture.importSources(
+            directory,
+            "a.xml",
+            SourceFixture.formatBook(
+                "<chapter><title>Pumps</title><warning><para>Voltage</para></warning>"
+                    + "<section><title>Other</title><warning><para>Steam</para></warning></section>"
+                    + "<section><title>Seal</title><important><para>Limits</para></important><tip><para>Hint</para></tip>"
+                    + "<procedure><step><para>Drain</para></step></procedure></section></chapter>"));
+    for (ExportFormat format : List.of(ExportFormat.HTML, ExportFormat.XML)) {
+      assertThat(
+              XmlFixture.exportSubtree(
+                  document, format, SourceFixture.listIds(document, "procedure").getFirst()))
+          .containsSubsequence("Voltage", "Limits", "Drain")
+          .doesNotContain("Steam", "Hint");
+    }
+  }
 }

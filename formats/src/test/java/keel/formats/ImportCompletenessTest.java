@@ -268,4 +268,63 @@ class ImportCompletenessTest {
                     "")))
         .endsWith("\uFFFD \uFFFD");
   }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "<topicref href='valves.adoc' format='asciidoc'/>",
+        "<topicref href='valves.adoc' navtitle='Valves'/>",
+        "<keydef keys='v' href='valves.adoc'/><keydef keys='p' href='p.png'/><topicref keyref='v'/>"
+      })
+  void printedTopicInAnUnreadFormatIsNamed(String entries) throws IOException {
+    ImportedManual manual =
+        Formats.importFile(
+            SourceFixture.writeSources(
+                directory,
+                "a.ditamap",
+                SourceFixture.formatMap(entries),
+                "valves.adoc",
+                "= Valves"));
+    assertThat(manual.warnings()).singleElement().asString().contains("a.ditamap:1", "valves.adoc");
+    if (!entries.contains("keyref")) {
+      assertThat(SourceFixture.printText(XmlFixture.createDocument(manual.root())))
+          .contains("valves.adoc");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'seal ',seal", "seal,' seal '"})
+  void spacesAroundAnIdAreIgnored(String id, String reference) throws IOException {
+    String book =
+        "<book><chapter id='%s'><title>Seals</title><para>See <xref linkend='%s'/></para></chapter></book>"
+            .formatted(id, reference);
+    assertThat(SourceFixture.printText(SourceFixture.importSources(directory, "a.xml", book)))
+        .endsWith("See Chapter 1, “Seals”");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"<para>10–15</para>", "<para role='10–15'/>"})
+  void windowsByteInALatinOneFileIsReportedWithItsLine(String content) throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("a.xml"),
+            "<?xml version='1.0' encoding='ISO-8859-1'?>\n<book>\n" + content + "</book>",
+            Charset.forName("windows-1252"));
+    assertThatThrownBy(() -> Formats.importFile(file))
+        .hasMessageContainingAll("a.xml:3", "0x96", "windows-1252");
+  }
+
+  @Test
+  void entitiesOfAMissingDeclarationFileAreMarkedAsGaps() throws IOException {
+    Path file =
+        SourceFixture.writeSources(
+            directory,
+            "a.xml",
+            "<!DOCTYPE book [<!ENTITY % e SYSTEM 'e.ent'> %e;]><book><para role='&kind;'>Edition &edition; &ndash; &part;</para></book>");
+    assertThatThrownBy(() -> Formats.importFile(file))
+        .hasMessageContainingAll("e.ent", "--allow-missing");
+    NodeContent root = Formats.importFile(file, new ImportOptions(null, _ -> {}, _ -> {})).root();
+    assertThat(root.children().getFirst().text())
+        .isEqualTo("Edition [missing: &edition;] – [missing: &part;]");
+  }
 }

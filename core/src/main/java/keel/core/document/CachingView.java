@@ -108,6 +108,25 @@ public class CachingView extends StateView {
         .anyMatch(value -> !value.isInitial());
   }
 
+  /**
+   * Returns whether the text of {@code id} was never edited, and its label, attributes and marks
+   * have ids among the {@code idCount} that start at its own.
+   */
+  public final boolean hasInitialContent(Id id, int idCount) {
+    for (Entry entry : lookUp(id).getEntries()) {
+      EntryKind kind = entry.kind();
+      if (kind == EntryKind.LABEL || kind == EntryKind.ATTRIBUTE || kind == EntryKind.MARK) {
+        Id entryId = header.sites.unpack(entry.id());
+        if (entryId.site() != id.site() || entryId.counter() >= id.counter() + idCount) {
+          return false;
+        }
+      } else if (kind.isContent()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** Returns the nodes whose text host is {@code id}, without itself. */
   public final List<Id> listJoinedNodes(Id id) {
     return Joins.listMembers(nodes, lookUp(id)).stream()

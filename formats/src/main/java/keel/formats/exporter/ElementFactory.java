@@ -156,6 +156,9 @@ final class ElementFactory {
         return;
       }
     }
+    if (targetVocabulary == Vocabulary.S1000D && !modules.updateStatus(node, element)) {
+      return;
+    }
     element.nodeId = node.id();
     finishElement(element);
     writeTargetId(node, element);

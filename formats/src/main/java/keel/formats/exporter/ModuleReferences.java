@@ -1,6 +1,8 @@
 package keel.formats.exporter;
 
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import keel.core.Id;
 import keel.core.NodeView;
@@ -12,7 +14,7 @@ import keel.formats.xml.Reserved;
 import keel.formats.xml.XmlNode;
 import org.jspecify.annotations.Nullable;
 
-/** Makes an S1000D publication list its modules where the manual has them. */
+/** Makes an S1000D publication list its modules where the manual has them, with their status. */
 final class ModuleReferences {
   private final ManualIndex index;
   private final ManualTree tree;
@@ -65,19 +67,80 @@ final class ModuleReferences {
     return parent.name.equals("pmEntry") ? nodes : List.of(XmlNode.createElement("pmEntry", nodes));
   }
 
+  /**
+   * Makes {@code element}, which stands for {@code node}, describe an edited module as an
+   * unverified draft. Returns false if the element is then omitted.
+   */
+  boolean updateStatus(NodeView node, XmlNode element) {
+    if (node.type().equals("issueInfo") && (isOutdatedStatus(node) || namesEditedModule(node))) {
+      advanceInWorkNumber(element);
+    } else if (node.type().endsWith("Verification") && isOutdatedStatus(node)) {
+      element.name = "unverified";
+      element.attributes = Map.of();
+      return node.equals(
+          tree.findChild(
+              tree.getNode(Objects.requireNonNull(node.parent())),
+              type -> type.endsWith("Verification")));
+    }
+    return true;
+  }
+
+  private boolean isOutdatedStatus(NodeView status) {
+    NodeView module = tree.moduleEdits.findDescribedModule(status);
+    return module != null && isDraft(module);
+  }
+
+  /** The verification of a publication covers its modules. */
+  private boolean isDraft(NodeView module) {
+    return tree.moduleEdits.isEdited(module)
+        || (module.type().equals("pm")
+            && index.publicationNodes.stream()
+                .anyMatch(
+                    inner ->
+                        isModule(inner)
+                            && !inner.id().equals(module.id())
+                            && tree.listPath(inner).stream()
+                                .anyMatch(step -> step.id().equals(module.id()))
+                            && isDraft(inner)));
+  }
+
+  /**
+   * Returns whether {@code issue} is in the reference by which a publication lists such a module.
+   */
+  private boolean namesEditedModule(NodeView issue) {
+    List<NodeView> path = tree.listPath(issue).reversed();
+    NodeView module =
+        path.size() > 3 && path.get(3).type().equals("pmEntry")
+            ? findSibling(path.get(2), 1)
+            : null;
+    return module != null && isPair(path.get(2), module) && isDraft(module);
+  }
+
+  private static void advanceInWorkNumber(XmlNode issue) {
+    String number = issue.attributes.getOrDefault("inWork", "");
+    int next = number.matches("[0-9]{2}") ? Integer.parseInt(number) + 1 : 1;
+    issue.setAttribute("inWork", String.format(Locale.ROOT, "%02d", next));
+  }
+
+  private XmlNode copyIdentityPart(NodeView part) {
+    XmlNode element = new XmlNode(part.type(), part.attributes());
+    updateStatus(part, element);
+    return element;
+  }
+
   private XmlNode createReference(NodeView code) {
     List<XmlNode> identity =
         tree.getChildren(tree.getNode(Objects.requireNonNull(code.parent()))).stream()
             .map(tree::getNode)
             .filter(part -> part.type().matches("identExtension|[dp]mCode|issueInfo"))
-            .map(part -> new XmlNode(part.type(), part.attributes()))
+            .map(this::copyIdentityPart)
             .toList();
     String name = code.type().replace("Code", "Ref");
     return XmlNode.createElement(name, List.of(XmlNode.createElement(name + "Ident", identity)));
   }
 
   private static boolean isModule(NodeView node) {
-    return node.type().equals("dmodule") || node.type().equals("pm");
+    return ModuleCodes.isModule(node.type());
   }
 
   private boolean isPair(@Nullable NodeView reference, @Nullable NodeView module) {

@@ -63,18 +63,20 @@ final class PrecedingWarnings {
   }
 
   /**
-   * Returns the warnings and cautions that the section has before {@code root}, outside other
-   * procedures. A procedure that is printed alone must not lose them. Each has the presenter for
-   * its key scope.
+   * Returns the warnings, cautions and important notes that the enclosing sections have before
+   * {@code root}, outside other procedures and sections. A procedure that is printed alone must not
+   * lose them. Each has the presenter for its key scope.
    */
   static Map<Id, Warning> listWarnings(Presenter presenter, NodeView root) {
     ManualTree tree = presenter.tree;
     PrecedingWarnings finder = new PrecedingWarnings(presenter);
     List<NodeView> path = tree.listPath(root);
     path.forEach(node -> finder.ancestors.add(node.id()));
-    for (int depth = path.indexOf(tree.findSection(path.getLast()));
-        depth < path.size() - 1;
-        depth++) {
+    int firstDepth =
+        presenter.findRole(root) == Role.SECTION
+            ? path.indexOf(tree.findSection(path.getLast()))
+            : 0;
+    for (int depth = firstDepth; depth < path.size() - 1; depth++) {
       finder.addNotices(path.get(depth), List.of());
       List<Id> siblings = tree.getChildren(path.get(depth));
       finder.searchNodes(
@@ -100,13 +102,15 @@ final class PrecedingWarnings {
       List<String> outerConditions =
           visited.size() < MAX_ALTERNATIVE_COUNT ? next.conditions : List.of();
       if (isProcedure
-          || role == Role.SECTION
+          || (role == Role.SECTION && !tree.isReferencedTopic(node))
           || !presenter.isPrintedContent(node)
           || ancestors.contains(node.id())
           || !visited.add(outerConditions)) {
         continue;
       }
-      if (role == Role.WARNING || role == Role.CAUTION) {
+      if (role == Role.WARNING
+          || role == Role.CAUTION
+          || (role == Role.NOTE && isImportant(node))) {
         addWarning(node.id(), next.presenter, outerConditions);
         continue;
       }
@@ -125,6 +129,12 @@ final class PrecedingWarnings {
         pending.push(new PendingNode(reused.id(), reusePresenter, conditions));
       }
     }
+  }
+
+  private static boolean isImportant(NodeView note) {
+    return note.attributes()
+        .getOrDefault("type", note.type())
+        .matches("important|attention|notice|restriction");
   }
 
   private static void pushNodes(

@@ -92,6 +92,11 @@ final class ReferenceWriter {
   }
 
   private boolean rewriteIdReferences(Markup source, XmlNode element) {
+    // In a module, the reference stays, and each element that names it gets the text.
+    if (index.precedingWarnings.containsKey(source.holder().id())
+        && namesOmittedWarning(source.holder())) {
+      return false;
+    }
     for (Map.Entry<String, String> attribute : source.attributes().entrySet()) {
       List<String> ids = SourceScope.listReferencedIds(Map.ofEntries(attribute));
       List<String> exportedIds = new ArrayList<>();
@@ -121,7 +126,20 @@ final class ReferenceWriter {
 
   private boolean isReachable(NodeView target, XmlNode reference) {
     return layout.isAddressable(target)
-        && (vocabulary.isDocBook() || layout.findScope(target).equals(reference.scope));
+        && (vocabulary.isDocBook() || layout.findScope(target).equals(reference.scope))
+        && !namesOmittedWarning(target);
+  }
+
+  /**
+   * Returns whether {@code node} stands for a warning or caution of a repository outside the
+   * export.
+   */
+  private boolean namesOmittedWarning(NodeView node) {
+    Targets.Target entry =
+        node.type().equals("warningRef") || node.type().equals("cautionRef")
+            ? targets.findTarget(new Markup(node.type(), node.attributes(), node, true))
+            : null;
+    return entry != null && !layout.isAddressable(entry.node());
   }
 
   private boolean rewriteDitaReferences(Markup source, XmlNode element) {

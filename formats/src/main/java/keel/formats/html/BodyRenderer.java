@@ -365,8 +365,9 @@ public final class BodyRenderer {
   }
 
   private Context openTable(NodeView table, Context outer) throws IOException {
-    openElement("table");
-    return new Context("table", outer.level, outer.reuseDepth, readTable(table), outer.presenter);
+    Table layout = readTable(table);
+    openElement("table", "class", PrintWidths.selectTableClass(tree, layout.rows.values()));
+    return new Context("table", outer.level, outer.reuseDepth, layout, outer.presenter);
   }
 
   private Table readTable(NodeView table) {

@@ -61,7 +61,11 @@ final class TextRenderer {
     if (presentation.text().isEmpty() && generated.before().isEmpty() && after.isEmpty()) {
       return;
     }
-    output.startElement(createElement(presentation.role() == Role.LISTING ? "pre" : "p"));
+    output.startElement(
+        presentation.role() == Role.LISTING
+            ? createElement("pre")
+            : createElement(
+                "p", "class", PrintWidths.selectParagraphClass(presentation.text().source())));
     XmlNode link = createLink(generated.link());
     if (link != null) {
       output.startElement(link);

@@ -7,6 +7,7 @@ import java.util.TreeSet;
 import keel.formats.schema.ElementType;
 import keel.formats.schema.Schema;
 import keel.formats.xml.Reserved;
+import keel.formats.xml.S1000dStructure;
 import keel.formats.xml.Translator;
 import keel.formats.xml.Vocabulary;
 import keel.formats.xml.Whitespace;
@@ -58,6 +59,8 @@ final class Conformance {
               .noneMatch(
                   child ->
                       (holdsNoText && child.isText() && !child.isIgnorable())
+                          || (vocabulary == Vocabulary.S1000D
+                              && S1000dStructure.isBareList(element, child))
                           || (holdsNoRows && child.name.matches("row|thead|tbody|tfoot")));
     }
     if (!isTagValid) {

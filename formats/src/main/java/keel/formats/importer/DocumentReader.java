@@ -29,6 +29,7 @@ import keel.formats.schema.Schema;
 import keel.formats.xml.DitaReferences;
 import keel.formats.xml.Reserved;
 import keel.formats.xml.Vocabulary;
+import keel.formats.xml.Whitespace;
 import keel.formats.xml.XmlHandler;
 import keel.formats.xml.XmlNode;
 import keel.formats.xml.XmlSyntax;
@@ -53,6 +54,21 @@ final class DocumentReader {
 
   /** What a node counts as in {@link SourceTree#addContent}, beside its text. */
   private static final int NODE_COST = 32;
+
+  /**
+   * The standard DTDs declare these as ids or tokens, which a parser normalizes if it reads the
+   * DTD.
+   */
+  private static final Set<String> TOKEN_ATTRIBUTES =
+      Set.of(
+          "endterm",
+          "id",
+          "internalRefId",
+          "linkend",
+          "nextActionRefId",
+          "otherterm",
+          "startref",
+          "xml:id");
 
   final Prolog prolog = new Prolog();
   final SourceTree sources;
@@ -262,6 +278,9 @@ final class DocumentReader {
           || !isStandardAttribute(name, key)) {
         String value = checkDecoded(reader.getAttributeValue(index));
         sources.addContent(NODE_COST + value.length());
+        if (TOKEN_ATTRIBUTES.contains(key)) {
+          value = Whitespace.normalizeText(value);
+        }
         attributes.put(key.startsWith(Reserved.PREFIX) ? Reserved.ESCAPE_PREFIX + key : key, value);
       }
     }
@@ -276,9 +295,12 @@ final class DocumentReader {
             .anyMatch(type -> type != null && type.declaresAttribute(name));
   }
 
-  /** The parser decodes an invalid byte of a legacy encoding as U+FFFD, without an error. */
+  /**
+   * The parser decodes an invalid byte of a legacy encoding as U+FFFD or a control character,
+   * without an error.
+   */
   private String checkDecoded(String text) throws IOException {
-    if (text.indexOf('\uFFFD') >= 0) {
+    if (text.indexOf('\uFFFD') >= 0 || TextFiles.findControlCharacter(text) >= 0) {
       for (Path source : entities.getFiles()) {
         if (decodedFiles.add(source) && Files.isRegularFile(source)) {
           TextFiles.checkDeclaredEncoding(source, source.equals(file));
@@ -333,7 +355,7 @@ final class DocumentReader {
     }
   }
 
-  private static String describeGap(String path) {
+  static String describeGap(String path) {
     return "[missing: " + path + "]";
   }
 

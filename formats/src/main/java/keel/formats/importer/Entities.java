@@ -46,6 +46,12 @@ final class Entities implements AutoCloseable {
   private long byteCount;
   private boolean hasReadStandardDtd;
 
+  /**
+   * Whether a file of declarations is reported as missing, which fails an import that allows no
+   * gap.
+   */
+  private boolean hasMissingDeclarations;
+
   /** Whether a skipped DTD is not standard, and so may declare any entity. */
   private boolean hasSkippedCustomDtd;
 
@@ -99,6 +105,7 @@ final class Entities implements AutoCloseable {
       return source;
     } catch (SourceTree.UnavailableException e) {
       if (name != null && !isStandard) {
+        hasMissingDeclarations = true;
         // Its declarations would override all later ones.
         sources.addMissingFile(
             new ImportException(
@@ -118,6 +125,9 @@ final class Entities implements AutoCloseable {
   String expandUndeclared(String name) throws XMLStreamException {
     String codePoints = STANDARD_ENTITIES.getProperty(name);
     if (codePoints == null || (hasSkippedCustomDtd && AMBIGUOUS_NAMES.contains(name))) {
+      if (hasMissingDeclarations) {
+        return DocumentReader.describeGap("&amp;" + name + ";");
+      }
       throw new XMLStreamException(
           "the entity &%s; is not declared%s"
               .formatted(name, skippedDtdNote == null ? "" : " (" + skippedDtdNote + ")"));

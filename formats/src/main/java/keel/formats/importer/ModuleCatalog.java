@@ -1,9 +1,11 @@
 package keel.formats.importer;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
@@ -76,9 +78,9 @@ final class ModuleCatalog {
 
   /**
    * Returns the newest issue that {@code reference} admits, preferably in the publication's
-   * language.
+   * language and country. Throws if different files fit equally well.
    */
-  @Nullable Path findFile(Identity reference) throws SourceTree.UnavailableException {
+  @Nullable Path findFile(Identity reference) throws IOException {
     List<Module> candidates = modulesByCode.getOrDefault(reference.code, List.of());
     List<String> extensions =
         candidates.stream().map(module -> module.identity.extension).distinct().toList();
@@ -87,20 +89,54 @@ final class ModuleCatalog {
       throw new SourceTree.UnavailableException(
           "has the variants " + extensions + ", and the reference has no identExtension", false);
     }
-    return candidates.stream()
-        .filter(module -> admitsAny || reference.extension.equals(module.identity.extension))
-        .filter(
-            module -> reference.issue.isEmpty() || reference.issue.equals(module.identity.issue))
-        .filter(
-            module ->
-                reference.language.isEmpty()
-                    || reference.language.equalsIgnoreCase(module.identity.language))
-        .max(
-            Comparator.comparing(
-                    (Module module) -> module.identity.language.equals(defaultLanguage))
-                .thenComparing(module -> module.identity.issue))
-        .map(Module::file)
-        .orElse(null);
+    List<Module> admitted =
+        candidates.stream()
+            .filter(module -> admitsAny || reference.extension.equals(module.identity.extension))
+            .filter(
+                module ->
+                    reference.issue.isEmpty() || reference.issue.equals(module.identity.issue))
+            .filter(
+                module ->
+                    reference.language.isEmpty()
+                        || reference.language.equalsIgnoreCase(module.identity.language))
+            .toList();
+    List<Module> preferred = listMaxima(admitted, Comparator.comparingInt(this::rankLanguage));
+    List<String> languages =
+        preferred.stream()
+            .map(module -> module.identity.language.toLowerCase(Locale.ROOT))
+            .distinct()
+            .toList();
+    if (languages.size() > 1) {
+      throw new SourceTree.UnavailableException(
+          "has the languages "
+              + languages
+              + ", and neither the reference nor the publication selects one",
+          false);
+    }
+    List<Module> newest =
+        listMaxima(preferred, Comparator.comparing(module -> module.identity.issue));
+    for (Module other : newest) {
+      if (Files.mismatch(newest.getFirst().file, other.file) >= 0) {
+        throw new SourceTree.UnavailableException(
+            "is in two different files, \"%s\" and \"%s\"; remove one"
+                .formatted(newest.getFirst().file, other.file),
+            false);
+      }
+    }
+    return newest.isEmpty() ? null : newest.getFirst().file;
+  }
+
+  private int rankLanguage(Module module) {
+    String language = module.identity.language;
+    return language.equalsIgnoreCase(defaultLanguage)
+        ? 2
+        : language.split("-", 2)[0].equalsIgnoreCase(defaultLanguage.split("-", 2)[0]) ? 1 : 0;
+  }
+
+  private static List<Module> listMaxima(List<Module> modules, Comparator<Module> order) {
+    return modules.stream()
+        .filter(module -> order.compare(module, Collections.max(modules, order)) == 0)
+        .toList();
   }
 
   /** A malformed file is an error only if its name says that it is a module. */

@@ -53,6 +53,7 @@ final class SourceTree {
   private final LongConsumer progressListener;
   private final Set<Path> openedFiles = new HashSet<>();
   private final Set<String> missingFileMessages = new LinkedHashSet<>();
+  private final Set<String> skippedFileMessages = new LinkedHashSet<>();
   private long sourceByteCount;
   private long contentSize;
 
@@ -114,6 +115,15 @@ final class SourceTree {
   /** Records that a file is missing, so that the import can go on and find the others. */
   void addMissingFile(ImportException error) {
     missingFileMessages.add(String.valueOf(error.getMessage()));
+  }
+
+  /** Records that a file has a format that is not read. That does not fail the import. */
+  void addSkippedFile(ImportException warning) {
+    skippedFileMessages.add(String.valueOf(warning.getMessage()));
+  }
+
+  List<String> listSkippedFiles() {
+    return List.copyOf(skippedFileMessages);
   }
 
   /**

@@ -37,15 +37,37 @@ final class TextFiles {
     ByteBuffer input = ByteBuffer.wrap(bytes);
     try {
       String text = charset.newDecoder().decode(input).toString();
+      int controlIndex = charset.name().startsWith("ISO-8859-") ? findControlCharacter(text) : -1;
+      if (controlIndex >= 0) {
+        throw new ImportException(
+            file,
+            countLines(text.substring(0, controlIndex)),
+            "the byte 0x%02X is an invisible control character in %s; declare the file's real encoding, such as windows-1252 or UTF-8"
+                .formatted((int) text.charAt(controlIndex), charset));
+      }
       return text.substring(text.startsWith("\uFEFF") ? 1 : 0).replace("\r\n", "\n");
     } catch (CharacterCodingException e) {
       String prefix = new String(bytes, 0, input.position(), charset);
       throw new ImportException(
           file,
-          1 + (int) prefix.chars().filter(unit -> unit == '\n').count(),
+          countLines(prefix),
           "the byte 0x%02X is not valid %s; declare the file's encoding, or save it as %s"
               .formatted(bytes[input.position()], charset, charset));
     }
+  }
+
+  /** Returns the index of the first C1 control character of {@code text}, or -1. */
+  static int findControlCharacter(String text) {
+    for (int index = 0; index < text.length(); index++) {
+      if (text.charAt(index) >= 0x80 && text.charAt(index) <= 0x9F) {
+        return index;
+      }
+    }
+    return -1;
+  }
+
+  private static int countLines(String text) {
+    return 1 + (int) text.chars().filter(unit -> unit == '\n').count();
   }
 
   /**

@@ -23,6 +23,7 @@ import keel.formats.ImportException;
 import keel.formats.ImportOptions;
 import keel.formats.ImportedManual;
 import keel.formats.ImportedPictures;
+import keel.formats.presentation.ModuleDigest;
 import keel.formats.presentation.SourceScope;
 import keel.formats.xml.DitaReferences;
 import keel.formats.xml.Reserved;
@@ -84,6 +85,7 @@ public final class XmlImporter {
   private final Map<String, NodeContent> filesByReference = new HashMap<>();
 
   private final Map<String, Reference> keyDefinitions = new HashMap<>();
+  private final Map<String, ImportException> unreadableKeys = new HashMap<>();
   private Vocabulary vocabulary = Vocabulary.GENERIC;
   private @Nullable ModuleCatalog modules;
 
@@ -107,7 +109,11 @@ public final class XmlImporter {
     NodeContent root = importer.readFile(entryFile, sources.countBytes(entryFile, input), null);
     root = importer.references.isEmpty() ? root : importer.addReferencedFiles(root);
     sources.reportMissingFiles(options.missingFileListener());
-    return new ImportedManual(ImportScopes.bindScopes(root), List.of(), importer.pictures);
+    if (importer.vocabulary == Vocabulary.S1000D) {
+      root = ModuleDigest.addDigests(root);
+    }
+    return new ImportedManual(
+        ImportScopes.bindScopes(root), List.of(), importer.pictures, sources.listSkippedFiles());
   }
 
   /** Reads the entry file if {@code reference} is null. */
@@ -268,6 +274,12 @@ public final class XmlImporter {
   /** A missing file is reported at the definition of {@code key}. */
   private @Nullable Path findKeyedFile(SourceScope keyScope, String key) throws IOException {
     Reference definition = findKeyDefinition(keyScope, key);
+    if (definition == null) {
+      keyScope.listKeyNames(key).stream()
+          .map(unreadableKeys::get)
+          .filter(Objects::nonNull)
+          .forEach(sources::addSkippedFile);
+    }
     try {
       return definition == null ? null : definition.locator.findFile();
     } catch (SourceTree.UnavailableException e) {
@@ -297,9 +309,10 @@ public final class XmlImporter {
         return;
       }
       Map<String, String> attributes = element.attributes;
-      boolean isLocal =
-          DitaReferences.isLocalTopic(attributes)
+      boolean hasLocalScope =
+          attributes.containsKey("href")
               && (attributes.containsKey("scope") || inheritsLocalScope(ancestors));
+      boolean isLocal = hasLocalScope && DitaReferences.isLocalTopic(attributes);
       if (isLocal) {
         useRealPath(element, "href");
       }
@@ -324,6 +337,8 @@ public final class XmlImporter {
               .forEach(
                   name ->
                       keyDefinitions.putIfAbsent(keyScope.keyScope() + name, references.getLast()));
+        } else if (hasLocalScope && DitaReferences.isLocalFile(attributes)) {
+          addUnreadableFile(attributes, isPrinted);
         } else if (isPrinted && key != null && uri.isEmpty()) {
           markReference(element);
           addReference(
@@ -341,6 +356,22 @@ public final class XmlImporter {
       if (!DitaReferences.getPath(reused).isEmpty() && !reused.startsWith("-dita-use")) {
         addFileReference(Use.CONTENT, reused);
       }
+    }
+
+    /**
+     * Reports the file of a map entry in a format that Keel does not read, if any entry prints it.
+     */
+    private void addUnreadableFile(Map<String, String> entry, boolean isPrinted) {
+      ImportException error =
+          reader.createError(
+              "the referenced file \"%s\" is neither DITA nor Markdown, so its content is not imported"
+                  .formatted(entry.get("href")));
+      if (isPrinted) {
+        sources.addSkippedFile(error);
+      }
+      Whitespace.splitWords(entry.getOrDefault("keys", ""))
+          .forEach(
+              name -> unreadableKeys.putIfAbsent(keyScopes.getFirst().keyScope() + name, error));
     }
 
     /** A wrapper around a publication already holds its modules, so only a root counts. */

@@ -62,6 +62,7 @@ public final class ManualTree {
   private final Map<Id, Origin> origins = createCache();
   private final Map<Id, List<NodeView>> splitPartsByParent = createCache();
   final InitialScopes initialScopes;
+  public final ModuleEdits moduleEdits = new ModuleEdits(this);
   private long remainingReadCount;
 
   private ManualTree(

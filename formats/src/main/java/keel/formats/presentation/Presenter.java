@@ -34,7 +34,6 @@ import org.jspecify.annotations.Nullable;
  * on what else is displayed with it. An instance serves one state on one thread.
  */
 public final class Presenter {
-  private static final int MAX_SUMMARY_LENGTH = 120;
 
   /** How many nodes are tried for the summary of a node without text. */
   private static final int MAX_SUMMARY_NODE_COUNT = 32;
@@ -328,7 +327,7 @@ public final class Presenter {
                   : presentNode(source, false).formatText();
         }
         if (!text.isEmpty() || isSection) {
-          return new Summary(shortenText(text), source);
+          return new Summary(Excerpts.shortenText(text), source);
         }
         pending.push(children.iterator());
       }
@@ -597,8 +596,22 @@ public final class Presenter {
       words =
           new Presentation.Generated(
               targets.describeMissing(element.getAttribute("href")), "", Link.BROKEN);
+    } else if (namesRemoteTopic(node)
+        && DitaReferences.isLocalFile(node.attributes())
+        && !DitaReferences.isLocalTopic(node.attributes())
+        && tree.getOrigin(node).isPrinted()) {
+      words =
+          new Presentation.Generated(
+              "[not imported: " + element.getAttribute("href") + "]", "", Link.BROKEN);
     } else if (mayGenerateText(node)) {
       words = references.generateWords(items.locateMember(element), isContainer);
+    }
+    if (tree.moduleEdits.isOutdatedStatus(node)) {
+      String notice =
+          node.type().equals("issueInfo")
+              ? " [edited since this issue]"
+              : " [unverified: edited since]";
+      words = words.replaceWords(words.before(), words.after() + notice);
     }
     String before = Whitespace.collapseRuns(findSeparator(node) + words.before()).stripLeading();
     String after = Whitespace.collapseRuns(words.after()).stripTrailing();
@@ -674,12 +687,5 @@ public final class Presenter {
     return node.label().equalsIgnoreCase(kind) || node.label().equalsIgnoreCase(role.name())
         ? ""
         : Wording.capitalizeWord(kind);
-  }
-
-  /** Cuts {@code text} to the length of a summary. */
-  public static String shortenText(String text) {
-    return text.codePointCount(0, text.length()) <= MAX_SUMMARY_LENGTH
-        ? text
-        : text.substring(0, text.offsetByCodePoints(0, MAX_SUMMARY_LENGTH)) + "…";
   }
 }

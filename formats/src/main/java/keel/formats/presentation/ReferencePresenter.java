@@ -10,10 +10,12 @@ import java.util.StringJoiner;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import keel.core.Mark;
+import keel.core.NodeState;
 import keel.core.NodeView;
 import keel.formats.xml.DitaReferences;
 import keel.formats.xml.ModuleCodes;
 import keel.formats.xml.PictureReferences;
+import keel.formats.xml.Reserved;
 import keel.formats.xml.Whitespace;
 import org.jspecify.annotations.Nullable;
 
@@ -255,7 +257,9 @@ final class ReferencePresenter {
                   : isLink ? formatContent(target) : describeTarget(target);
       return createWords(text, target != null || isLink ? link : null);
     } else if (!isBranch && (!element.isEmpty() || !keyText.isEmpty())) {
-      return createWords(keyText, link);
+      boolean isMissing =
+          link != null && link.isBroken() && keyText.isEmpty() && namesMissingTarget(element);
+      return createWords(isMissing ? " [missing target] " : keyText, link);
     }
     Targets.Target endTerm =
         element.attributes().containsKey("endterm")
@@ -268,7 +272,20 @@ final class ReferencePresenter {
                 ? selectPresenter(target).describeTarget(target)
                 : Objects.requireNonNullElseGet(
                     findOtherFile(element), () -> describeMissing(element));
+    if (target != null && target.node().state() == NodeState.DELETED) {
+      text = "[missing: " + text + "]";
+    }
     return createWords(isBranch ? " Go to " + text : text, link);
+  }
+
+  /**
+   * Returns whether the unresolved {@code link} names content of this manual, and no pending index
+   * has it.
+   */
+  private boolean namesMissingTarget(Markup link) {
+    return link.findAttribute(Reserved.TARGET) != null
+        || (link.findAttribute("linkend", "internalRefId", "href", "xlink:href") != null
+            && targets.isIndexed());
   }
 
   /**

@@ -78,10 +78,16 @@ public final class DitaReferences {
     String format =
         attributes.getOrDefault(
             "format", path.substring(path.lastIndexOf('.') + 1).toLowerCase(Locale.ROOT));
+    return isLocalFile(attributes)
+        && Set.of("dita", "ditamap", "xml", "markdown", "mdita", "md").contains(format);
+  }
+
+  /** As {@link #isLocalTopic}, for a file of any format. */
+  public static boolean isLocalFile(Map<String, String> attributes) {
+    String path = getPath(attributes.getOrDefault("href", ""));
     return !path.isEmpty()
         && !isAbsolute(path)
-        && attributes.getOrDefault("scope", "local").equals("local")
-        && Set.of("dita", "ditamap", "xml", "markdown", "mdita", "md").contains(format);
+        && attributes.getOrDefault("scope", "local").equals("local");
   }
 
   /** Returns whether a map element and its descendants only supply content to other topics. */

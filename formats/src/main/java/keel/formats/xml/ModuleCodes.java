@@ -41,6 +41,10 @@ public final class ModuleCodes {
         .replaceAll(name -> Matcher.quoteReplacement(attributes.getOrDefault(name.group(1), "")));
   }
 
+  public static boolean isModule(String type) {
+    return type.equals("dmodule") || type.equals("pm");
+  }
+
   public static boolean isReference(String type) {
     return REFERENCES.contains(type);
   }

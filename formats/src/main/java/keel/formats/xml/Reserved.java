@@ -44,6 +44,9 @@ public final class Reserved {
   /** As {@link #UNCHECKED_CONTENT}, for the element's name and attributes. */
   public static final String UNCHECKED_TAG = PREFIX + "unchecked-tag";
 
+  /** On an S1000D module: a hash of its content at its import. */
+  public static final String DIGEST = PREFIX + "digest";
+
   /** On an import's root: the ids that the source repeats, or references without defining. */
   public static final String UNCHECKED_IDS = PREFIX + "unchecked-ids";
 

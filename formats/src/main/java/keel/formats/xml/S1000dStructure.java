@@ -52,7 +52,7 @@ public final class S1000dStructure {
         result.addAll(splitParagraph(child));
       } else {
         child.name = isProcedure ? "sequentialList" : child.name;
-        result.add(LISTS.contains(child.name) ? wrapList(element, child) : child);
+        result.add(isBareList(element, child) ? wrapList(element, child) : child);
       }
     }
     if (STEP_PARENTS.contains(element.name)) {
@@ -114,6 +114,11 @@ public final class S1000dStructure {
       result.add(child);
     }
     return result;
+  }
+
+  /** Returns whether an export would put {@code child} of {@code parent} into a paragraph. */
+  public static boolean isBareList(XmlNode parent, XmlNode child) {
+    return LISTS.contains(child.name) && !Vocabulary.S1000D.textContainers.contains(parent.name);
   }
 
   /** S1000D has lists and listings only within paragraphs. */

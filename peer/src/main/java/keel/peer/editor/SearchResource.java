@@ -9,6 +9,7 @@ import java.util.function.Function;
 import keel.core.DocumentView;
 import keel.core.document.DocumentSnapshot;
 import keel.core.search.SearchText;
+import keel.formats.presentation.Excerpts;
 import keel.formats.presentation.Presenter;
 import keel.formats.xml.Whitespace;
 import keel.peer.api.context.ApiContext;
@@ -117,14 +118,21 @@ final class SearchResource implements Handler {
       throws IOException {
     int matchStart =
         findRanges(text, terms).stream().mapToInt(range -> range[0]).findFirst().orElse(0);
-    int start = 0;
-    if (matchStart > EXCERPT_LEAD_LENGTH) {
-      int spaceIndex = text.indexOf(' ', matchStart - EXCERPT_LEAD_LENGTH, matchStart);
-      start = spaceIndex < 0 ? alignIndex(text, matchStart - EXCERPT_LEAD_LENGTH) : spaceIndex + 1;
-    }
-    int end = alignIndex(text, Math.min(text.length(), start + EXCERPT_LENGTH));
+    int start =
+        Excerpts.findBoundary(
+            text,
+            Math.max(0, matchStart - EXCERPT_LEAD_LENGTH),
+            Math.max(0, matchStart - EXCERPT_LENGTH));
+    int endLimit = Math.min(text.length(), matchStart + 2 * EXCERPT_LENGTH);
+    int end =
+        Excerpts.findBoundary(
+            text,
+            Math.min(endLimit, Math.max(0, matchStart - EXCERPT_LEAD_LENGTH) + EXCERPT_LENGTH),
+            endLimit);
     String excerpt =
-        (start > 0 ? "…" : "") + text.substring(start, end) + (end < text.length() ? "…" : "");
+        (start > 0 ? "…" : "")
+            + text.substring(alignIndex(text, start), alignIndex(text, end)).stripLeading()
+            + (end < text.length() ? "…" : "");
     json.writeStringField("excerpt", excerpt);
     writeRanges(json, "highlights", findRanges(excerpt, terms));
   }

@@ -23,6 +23,7 @@ import keel.core.table.Grid;
 import keel.core.table.TablePlanner;
 import keel.formats.Json;
 import keel.formats.NodeJson;
+import keel.formats.presentation.Excerpts;
 import keel.formats.presentation.ManualTree;
 import keel.formats.presentation.Presenter;
 import keel.formats.presentation.Role;
@@ -293,7 +294,7 @@ public final class PageWriter {
     }
     String text = first.text().isEmpty() ? "" : structure.presentNode(first, false).formatText();
     json.writeStringField(
-        "excerpt", Presenter.shortenText((structure.formatTitle(first) + " " + text).strip()));
+        "excerpt", Excerpts.shortenText((structure.formatTitle(first) + " " + text).strip()));
   }
 
   private static void writeConflicts(JsonGenerator json, List<Conflict> conflicts)
