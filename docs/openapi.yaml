@@ -494,6 +494,21 @@ paths:
           description: A page
           content: { application/json: { schema: { $ref: "#/components/schemas/ConflictGroupPage" } } }
         default: { $ref: "#/components/responses/Error" }
+  /api/v1/conflicts/{id}/combination:
+    get:
+      operationId: getCombination
+      summary: Where the sides of a text conflict differ, and the text with every author's changes
+      description: >-
+        It changes nothing. Show `combined` to the reviewer, then pass its fields to `resolve`. It is null if `sides`
+        is absent and a difference has no `changedSide`.
+      parameters:
+        - { $ref: "#/components/parameters/Id" }
+        - { name: sides, in: query, description: "The side to take for each difference, such as `0,1`", schema: { type: string } }
+      responses:
+        "200":
+          description: Success
+          content: { application/json: { schema: { $ref: "#/components/schemas/Combination" } } }
+        default: { $ref: "#/components/responses/Error" }
   /api/v1/conflicts/count:
     get:
       operationId: countConflicts
@@ -696,6 +711,7 @@ paths:
       description: >-
         It takes up to 2,000 ids. `ancestors` starts at the root, and `hasRow` says whether the outline lists the node.
       parameters:
+        - { name: cells, in: query, description: "Adds `cell`, which reads each table", schema: { type: boolean } }
         - { $ref: "#/components/parameters/Release" }
         - { $ref: "#/components/parameters/AsOf" }
       requestBody:
@@ -986,11 +1002,33 @@ components:
         conflict: { type: string }
     ResolveOperation:
       type: object
-      required: [op, conflict, side]
+      required: [op, conflict]
+      oneOf: [{ required: [side] }, { required: [value] }]
       properties:
         op: { const: resolve }
         conflict: { type: string }
         side: { type: integer, description: An index into the conflict's sides }
+        value: { type: string, description: The text for the range of a text conflict; U+2029 is a paragraph break }
+        marks: { type: array, items: { $ref: "#/components/schemas/Mark" }, description: All marks of `value` }
+    MarkedText:
+      type: object
+      required: [value, marks]
+      properties:
+        value: { type: string }
+        marks: { type: array, items: { $ref: "#/components/schemas/Mark" } }
+    Combination:
+      type: object
+      required: [differences, combined]
+      properties:
+        differences:
+          type: array
+          items:
+            type: object
+            required: [versions, changedSide]
+            properties:
+              versions: { type: array, items: { $ref: "#/components/schemas/MarkedText" }, description: The words of each side }
+              changedSide: { type: [integer, "null"], description: "The side with the only change; null if there are several, or the history does not tell" }
+        combined: { oneOf: [{ $ref: "#/components/schemas/MarkedText" }, { type: "null" }] }
     Error:
       type: object
       required: [code, message]
@@ -1766,6 +1804,10 @@ components:
       required: [ancestors]
       properties:
         hasRow: { type: boolean }
+        cell:
+          description: With `POST /locations?cells=true`, the table cell that holds the node. A title is the row's first cell or the column's heading.
+          type: object
+          properties: { rowIndex: { type: integer }, columnIndex: { type: integer }, rowTitle: { type: string }, columnTitle: { type: string } }
         ancestors: { type: array, items: { $ref: "#/components/schemas/Summary" } }
     Locations:
       type: object

@@ -112,9 +112,10 @@ export class ApiClient {
   }
 
   /** Returns the number, title and ancestors of each of `ids`; null for an unknown id. */
-  async getLocations(ids: NodeId[]): Promise<(NodeLocation | null)[]> {
+  async getLocations(ids: NodeId[], query?: { cells: "true" }): Promise<(NodeLocation | null)[]> {
     type Reply = { items: (NodeLocation | null)[] };
-    return (await this.requestJson<Reply>("POST", "/locations", { body: { nodes: ids } })).items;
+    return (await this.requestJson<Reply>("POST", "/locations", { body: { nodes: ids }, query }))
+      .items;
   }
 
   searchManual(text: string, limit: number, signal?: AbortSignal): Promise<SearchReply> {

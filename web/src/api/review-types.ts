@@ -98,3 +98,14 @@ export interface ConflictGroupPage extends ItemPage<ConflictGroup> {
   authors: Record<string, number>;
   kinds: Partial<Record<ConflictKind, number>>;
 }
+
+export interface MarkedText {
+  value: string;
+  marks: Mark[];
+}
+
+/** The differences between the sides of a text conflict, and the text with one side of each. */
+export interface Combination {
+  differences: { versions: MarkedText[]; changedSide: number | null }[];
+  combined: MarkedText | null;
+}

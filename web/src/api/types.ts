@@ -70,7 +70,8 @@ export type Operation =
   | ({ op: "removeMark" } & TextRange)
   | { op: "undo"; edit: string }
   | { op: "dismiss"; conflict: string }
-  | { op: "resolve"; conflict: string; side: number };
+  | { op: "resolve"; conflict: string; side: number }
+  | { op: "resolve"; conflict: string; value: string; marks: Mark[] };
 
 export interface EditReply {
   edit: string;
@@ -210,6 +211,8 @@ export interface NodeLocation extends NodeSummary {
   ancestors: NodeSummary[];
   /** Whether the outline lists the node. */
   hasRow?: boolean;
+  /** The table cell that holds the node, if the request asked for it. */
+  cell?: { rowIndex: number; columnIndex: number; rowTitle: string; columnTitle: string };
 }
 
 export type TextMatch = [from: number, to: number];

@@ -1,5 +1,5 @@
 import { h } from "preact";
-import { useEffect, useRef } from "preact/hooks";
+import { useEffect, useRef, useState } from "preact/hooks";
 import type { ConflictGroup } from "../../api/review-types";
 import type { Conflict, EditOrigin, NodeContent, NodeLocation, Operation } from "../../api/types";
 import { flattenScripts } from "../../page/clipboard/scripts";
@@ -9,6 +9,7 @@ import { formatPath, HighlightedText } from "../search";
 import { useQuery } from "../use-query";
 import { describeType, formatAuthor, formatCount, formatTime, formatTitle } from "../wording";
 import type { Workspace } from "../workspace";
+import { CombinationForm, ComparedText } from "./combination";
 import { explainConflict, type Explanation, type Resolution } from "./explain-conflict";
 import { ActionButton, NodeLink, NodeLinks, QueryStatus } from "./parts";
 
@@ -60,7 +61,7 @@ async function loadDetails({ api }: Workspace, conflict: Conflict) {
     ...sides.flatMap(({ target, after }) => [target ?? [], after ?? []].flat()),
   ];
   const [locations, node] = await Promise.all([
-    api.getLocations(ids),
+    api.getLocations(ids, { cells: "true" }),
     conflict.kind === "concurrent_text" ? api.getNode(conflict.node) : null,
   ]);
   return {
@@ -68,6 +69,11 @@ async function loadDetails({ api }: Workspace, conflict: Conflict) {
     locations: new Map(ids.map((id, index) => [id, locations[index] ?? null])),
     content: node ?? undefined,
   };
+}
+
+function formatCell(cell: NonNullable<NodeLocation["cell"]>): string {
+  const formatLine = (index: number, title: string) => `${index + 1}${title && ` “${title}”`}`;
+  return `Row ${formatLine(cell.rowIndex, cell.rowTitle)}, column ${formatLine(cell.columnIndex, cell.columnTitle)}`;
 }
 
 function Subject(props: { conflict: Conflict; location: NodeLocation; content?: NodeContent }) {
@@ -100,6 +106,7 @@ export function ConflictCard({
   conflict: ConflictGroup;
 }) {
   const reference = useRef<HTMLElement>(null);
+  const [combinedId, setCombinedId] = useState<string>();
   const result = useQuery(
     workspace,
     () => loadDetails(workspace, conflict),
@@ -127,6 +134,9 @@ export function ConflictCard({
     deletion && location
       ? explainDeletion(conflict, location)
       : explainConflict({ ...conflict, sides: origins }, locations, content);
+  const isText = conflict.kind === "concurrent_text";
+  const versions =
+    isText || conflict.kind === "concurrent_label" ? sides.map(({ value }) => value ?? "") : [];
   const renderButton = (resolution: Resolution) => (
     <ActionButton
       workspace={workspace}
@@ -152,6 +162,7 @@ export function ConflictCard({
             <Subject conflict={conflict} location={location} content={content} />
           </NodeLink>
           <div class="detail">{formatPath(location, 1)}</div>
+          {location.cell && <div class="detail">{formatCell(location.cell)}</div>}
         </>
       )}
       <ul class="conflict-sides">
@@ -161,7 +172,11 @@ export function ConflictCard({
             <li>
               <div>
                 <strong>{formatAuthor(author)}</strong> {deed}{" "}
-                {value !== undefined && <q>{value}</q>}
+                {value !== undefined && (
+                  <q>
+                    <ComparedText text={value} versions={versions} />
+                  </q>
+                )}
                 {blob && h(PICTURE_TAG, { "data-blob": blob })}
                 <div class="detail">
                   {[
@@ -177,13 +192,32 @@ export function ConflictCard({
           );
         })}
       </ul>
+      {combinedId === conflict.id ? (
+        <CombinationForm
+          workspace={workspace}
+          conflictId={conflict.id}
+          authors={origins.map(({ author }) => formatAuthor(author))}
+          versions={versions}
+          onCancel={() => setCombinedId(undefined)}
+        />
+      ) : (
+        isText &&
+        versions.every((version) => /\S\s+\S/.test(version)) && (
+          <div class="card-actions">
+            <button class="button" onClick={() => setCombinedId(conflict.id)}>
+              Take {sides.length > 2 ? "all" : "both"} changes
+              {members.length > 1 && " in the first item"}…
+            </button>
+          </div>
+        )
+      )}
       {location?.state === "deleted" && sides.some(({ isShown }) => isShown) && (
         <p class="detail">
           This {describeType(location.type)} is deleted, and stays so whichever you choose.
         </p>
       )}
       {outcome && <p class="detail">{outcome}</p>}
-      {members.length > 1 && !deletion && (
+      {members.length > 1 && !deletion && combinedId !== conflict.id && (
         <p class="detail">Your choice applies to {formatCount(members.length, "item")}:</p>
       )}
       {members.length > 1 && (

@@ -15,6 +15,15 @@ import org.jspecify.annotations.Nullable;
  */
 public record Conflict(
     String id, Kind kind, Id node, @Nullable String attribute, int from, int to, List<Side> sides) {
+  /** Separates the node id from the fingerprint in {@link #id}. */
+  public static final char ID_SEPARATOR = '_';
+
+  /** Returns null for a malformed {@code conflictId}. */
+  public static @Nullable Id parseNodeId(String conflictId) {
+    int separator = conflictId.indexOf(ID_SEPARATOR);
+    return separator < 0 ? null : Id.parse(conflictId.substring(0, separator));
+  }
+
   /** The lower-case name is the name in the HTTP interface. */
   public enum Kind {
     CONCURRENT_MOVE,

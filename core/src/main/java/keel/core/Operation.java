@@ -151,6 +151,9 @@ public sealed interface Operation {
   /** Closes a conflict about a text, label or attribute with the value of the side {@code side}. */
   record Resolve(String conflict, int side) implements Operation {}
 
+  /** Closes a text conflict with the reviewer's own {@code text} for its range, as a choice. */
+  record ResolveText(String conflict, String text, List<Mark> marks) implements Operation {}
+
   /**
    * Issues a {@link Release} of {@code version}, which the document holds. Only a peer makes it.
    */

@@ -128,6 +128,10 @@ class OpenApiTest {
             "GET /presence")) {
       assertThat(client.callApi(route, "root", null).get("items")).as(route).isNotEmpty();
     }
+    JsonNode conflicts = client.callApi("GET /conflicts?kind=concurrent_text", "", null);
+    client.callApi(
+        "GET /conflicts/{id}/combination?sides=1", conflicts.at("/items/0/id").asText(), null);
+    client.callApi("POST /locations?cells=true", "", "{'nodes':['" + ids.getLast() + "']}");
     client.callApi("POST /outline", "", "{'expanded':['" + ids.get(0) + "']}");
     client.callApi("POST /locations", "", "{'nodes':['" + ids.get(1) + "','unknown']}");
     client.callApi("GET /status?detail=true&process=true", "", null);

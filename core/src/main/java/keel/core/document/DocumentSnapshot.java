@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -27,6 +28,7 @@ import keel.core.edit.RevertPlanner;
 import keel.core.history.ChangeFinder;
 import keel.core.history.ChangeHistory;
 import keel.core.history.ComparedState;
+import keel.core.history.ConflictBase;
 import keel.core.history.EditReader;
 import keel.core.history.EditSubjects;
 import keel.core.history.HistoryCheck;
@@ -268,6 +270,11 @@ public final class DocumentSnapshot extends StateView {
   /** Returns the deleted subtrees of this state. */
   public MemoryArea getMemoryArea() {
     return new MemoryArea(getNodes(), new StoreScanner());
+  }
+
+  /** Starts a replay of the text from which the sides of {@code conflict} started. */
+  public ConflictBase startConflictBase(Conflict conflict, Map<Id, Edit> sideEdits) {
+    return new ConflictBase(nodes, conflict, sideEdits);
   }
 
   /** Starts a replay of the versions that the node {@code id} had up to this state. */

@@ -1,15 +1,18 @@
 package keel.core.edit;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import keel.core.Conflict;
 import keel.core.Id;
 import keel.core.InvalidOperationException;
+import keel.core.Mark;
 import keel.core.Operation;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.Inverse;
 import keel.core.state.Node;
+import keel.core.text.Words;
 import keel.core.tree.ConflictFinder;
 import org.jspecify.annotations.Nullable;
 
@@ -67,10 +70,7 @@ record ConflictOperations(
   }
 
   void resolveConflict(String conflictId, int sideIndex) {
-    Conflict conflict = findOpenConflict(conflictId);
-    if (conflict == null) {
-      throw createUnknownConflict("'" + conflictId + "' is closed, or has other sides now");
-    }
+    Conflict conflict = getOpenConflict(conflictId);
     if (sideIndex < 0 || sideIndex >= conflict.sides().size()) {
       throw Arguments.createBadRequest(
           "side=" + sideIndex + ", expected 0 to " + (conflict.sides().size() - 1));
@@ -88,6 +88,30 @@ record ConflictOperations(
       applySide(node, conflict, sideIndex);
       choices.recordResolution(node, conflict, sideIndex);
     }
+  }
+
+  void resolveText(Operation.ResolveText resolve) {
+    Conflict conflict = getOpenConflict(resolve.conflict());
+    if (conflict.kind() != Conflict.Kind.CONCURRENT_TEXT) {
+      throw Arguments.createBadRequest(
+          "conflict '" + conflict.id() + "' is not about a text; pass side instead of value");
+    }
+    String text = Arguments.checkText("value", resolve.text());
+    if (text.contains(Words.UNKNOWN_TEXT)) {
+      throw Arguments.createBadRequest(
+          "value has " + Words.UNKNOWN_TEXT + ", which stands for text that is no longer kept");
+    }
+    List<Mark> marks = new ArrayList<>();
+    for (Mark mark : resolve.marks()) {
+      Arguments.checkMarkRange(text, mark.from(), mark.to());
+      marks.add(
+          new Mark(
+              mark.from(),
+              mark.to(),
+              Arguments.checkName("mark type", mark.type()),
+              Arguments.checkAttributes(mark.attributes())));
+    }
+    texts.resolveWithText(edit.getNode(conflict.node()), conflict, text, marks);
   }
 
   private void applySide(Node node, Conflict conflict, int sideIndex) {
@@ -127,14 +151,16 @@ record ConflictOperations(
     edit.inverses.add(new Inverse.RevertEntry(node.id, dismissal, isDismissed));
   }
 
-  /** Returns null for a malformed {@code conflictId}. */
-  static @Nullable Id parseNodeId(String conflictId) {
-    int separator = conflictId.indexOf(ConflictFinder.ID_SEPARATOR);
-    return separator < 0 ? null : Id.parse(conflictId.substring(0, separator));
+  private Conflict getOpenConflict(String conflictId) {
+    Conflict conflict = findOpenConflict(conflictId);
+    if (conflict == null) {
+      throw createUnknownConflict("'" + conflictId + "' is closed, or has other sides now");
+    }
+    return conflict;
   }
 
   private @Nullable Conflict findOpenConflict(String conflictId) {
-    Id nodeId = parseNodeId(conflictId);
+    Id nodeId = Conflict.parseNodeId(conflictId);
     if (nodeId == null) {
       throw createUnknownConflict("'" + conflictId + "' is not the id of a conflict");
     }

@@ -211,6 +211,7 @@ public final class EditBuilder {
       case Operation.Dismiss dismiss -> conflicts.dismissConflict(dismiss.conflict());
       case Operation.Resolve resolve ->
           conflicts.resolveConflict(resolve.conflict(), resolve.side());
+      case Operation.ResolveText resolve -> conflicts.resolveText(resolve);
       case Operation.MarkRepetition mark -> conflicts.markRepetition(mark);
       case Operation.IssueRelease release -> issueRelease(release, author);
       case Operation.Undo undo -> undoEdit(undo.edit(), author);

@@ -1,6 +1,7 @@
 package keel.core.edit;
 
 import java.util.List;
+import keel.core.Conflict;
 import keel.core.DocumentView;
 import keel.core.Id;
 import keel.core.Operation;
@@ -20,7 +21,7 @@ record MergedCells(EditContext edit, DocumentView view) {
           case Operation.Delete delete -> delete.node();
           case Operation.Move move -> move.node();
           case Operation.SetAttribute set when !set.name().startsWith("keel-") -> set.node();
-          case Operation.Dismiss dismiss -> ConflictOperations.parseNodeId(dismiss.conflict());
+          case Operation.Dismiss dismiss -> Conflict.parseNodeId(dismiss.conflict());
           default -> null;
         };
     Node node = id == null ? null : edit.getNode(id);

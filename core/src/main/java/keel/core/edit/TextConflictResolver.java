@@ -13,6 +13,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import keel.core.Conflict;
 import keel.core.InvalidOperationException;
+import keel.core.Mark;
 import keel.core.NodeState;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
@@ -54,14 +55,7 @@ record TextConflictResolver(
             sideIndex < 0 ? null : findVersion(conflict, listed.sides().get(sideIndex));
         if (version == null || conflict.isShown(version)) {
           confirmShownText(conflict.spans());
-          for (Span span : conflict.deletedSpans()) {
-            conflict.versions().stream()
-                .map(TextConflict.Version::hidden)
-                .filter(Objects::nonNull)
-                .filter(side -> !side.text().contains(readSpan(span).strip()))
-                .findFirst()
-                .ifPresent(side -> openRemovalConflict(span, side));
-          }
+          openRemovalConflicts(conflict);
         } else {
           checkComplete(Objects.requireNonNull(version.hidden()), sideIndex);
           eraseDeletedSpans(conflict.deletedSpans(), version.hidden());
@@ -75,6 +69,41 @@ record TextConflictResolver(
               version);
         }
       }
+    }
+  }
+
+  /** Gives the range {@code text} with {@code textMarks}, which need not be those of a side. */
+  void resolveWithText(Node node, Conflict listed, String text, List<Mark> textMarks) {
+    for (Conflict.Side side : listed.sides()) {
+      if (text.equals(side.value())
+          && Marks.computeCoverage(textMarks).equals(Marks.computeCoverage(side.marks()))) {
+        resolveConflict(node, listed, listed.sides().indexOf(side)); // It keeps the side's keys.
+        return;
+      }
+    }
+    edit.texts.openText(node);
+    for (TextConflict conflict : TextConflicts.findResolvable(edit.nodes, node)) {
+      if (conflict.spans().getFirst().from() == listed.from()) {
+        sides.closeSides(conflict);
+        openRemovalConflicts(conflict);
+        TextConflict.Version version =
+            new TextConflict.Version(edit.getLatestId(), text, textMarks);
+        writeVersion(
+            text.contains(BREAK) ? conflict.spans() : joinSpans(conflict.spans(), version),
+            version);
+        return;
+      }
+    }
+  }
+
+  private void openRemovalConflicts(TextConflict conflict) {
+    for (Span span : conflict.deletedSpans()) {
+      conflict.versions().stream()
+          .map(TextConflict.Version::hidden)
+          .filter(Objects::nonNull)
+          .filter(side -> !side.text().contains(readSpan(span).strip()))
+          .findFirst()
+          .ifPresent(side -> openRemovalConflict(span, side));
     }
   }
 

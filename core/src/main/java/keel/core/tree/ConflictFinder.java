@@ -19,9 +19,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Computes the conflicts that name one node, from the state alone. */
 public final class ConflictFinder {
-  /** Separates the node id from the fingerprint in a conflict id. */
-  public static final char ID_SEPARATOR = '_';
-
   private final NodeSource nodes;
   private final SiteTable sites;
   private final Node node;
@@ -277,7 +274,8 @@ public final class ConflictFinder {
       long contentHash) {
     Id nodeId = sites.unpack(node.id);
     long hash = (computeFingerprint(kind, sides) + contentHash) & Long.MAX_VALUE;
-    String id = nodeId.toString() + ID_SEPARATOR + Long.toString(hash, Character.MAX_RADIX);
+    String id =
+        nodeId.toString() + Conflict.ID_SEPARATOR + Long.toString(hash, Character.MAX_RADIX);
     // The same changes can conflict in several ranges of a text.
     int repeatCount =
         kind == Conflict.Kind.CONCURRENT_TEXT ? idCounts.merge(id, 1, Integer::sum) - 1 : 0;

@@ -23,10 +23,12 @@ final class LocationsResource implements Handler {
   @Override
   public void handleRequest(Exchange exchange) throws IOException {
     List<@Nullable Id> ids = parseBody(exchange);
+    boolean includesCells = "true".equals(exchange.getQueryParameter("cells"));
     queries.answerQuery(
         exchange,
         (json, presenter) -> {
           Locator locator = new Locator(presenter);
+          CellJson cells = new CellJson(presenter);
           json.writeArrayFieldStart("items");
           for (Id id : ids) {
             NodeView node = locator.tree.findNode(id);
@@ -35,6 +37,9 @@ final class LocationsResource implements Handler {
             } else {
               json.writeStartObject();
               locator.writeLocation(json, node);
+              if (includesCells) {
+                cells.writeCell(json, node);
+              }
               json.writeEndObject();
             }
           }

@@ -115,11 +115,22 @@ final class OperationParser {
               takeId("node"), takeInt("from"), takeInt("to"), takeString("type"), takeRevision());
       case "undo" -> new Operation.Undo(RequestIds.parseEditId(takeString("edit")));
       case "dismiss" -> new Operation.Dismiss(takeString("conflict"));
-      case "resolve" -> new Operation.Resolve(takeString("conflict"), takeInt("side"));
+      case "resolve" -> createResolution();
       default ->
           throw reader.createError(
               "has op " + JsonReader.quoteValue(op) + ", expected one of: " + OPERATIONS);
     };
+  }
+
+  private Operation createResolution() throws IOException {
+    if (!fields.containsKey("value")) {
+      return new Operation.Resolve(takeString("conflict"), takeInt("side"));
+    }
+    fields.remove("marks");
+    return new Operation.ResolveText(
+        takeString("conflict"),
+        takeString("value"),
+        Objects.requireNonNullElse(seenMarks, List.of()));
   }
 
   private Operation createSplice() throws IOException {

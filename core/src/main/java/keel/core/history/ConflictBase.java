@@ -1,0 +1,128 @@
+package keel.core.history;
+
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import keel.core.Conflict;
+import keel.core.Edit;
+import keel.core.Id;
+import keel.core.codec.EditDecoder;
+import keel.core.state.Entry;
+import keel.core.state.Node;
+import keel.core.state.NodeSource;
+import keel.core.state.StepSink;
+import keel.core.text.Words;
+import keel.core.tree.Joins;
+import keel.core.tree.NodeText;
+import org.jspecify.annotations.Nullable;
+
+/** Replays the text that all authors of a text conflict had seen. Used by one thread. */
+public final class ConflictBase {
+  private static final MarkedText BREAK =
+      new MarkedText(String.valueOf(Words.PARAGRAPH_BREAK), List.of());
+
+  private final NodeSource current;
+  private final Conflict conflict;
+  private final Node node;
+  private final NodeReplay replay;
+  private final List<Entry.TextHead> sideHeads = new ArrayList<>();
+  private final boolean isKnown;
+
+  /** {@code sideEdits} has, by the entry of a side, its edit if that is stored. */
+  public ConflictBase(NodeSource current, Conflict conflict, Map<Id, Edit> sideEdits) {
+    this.current = current;
+    this.conflict = conflict;
+    node = current.getNode(current.sites.pack(conflict.node()));
+    replay = new NodeReplay(current, LongList.of(node.id), true);
+    boolean hasAllHeads = true;
+    for (Conflict.Side side : conflict.sides()) {
+      Edit edit = sideEdits.get(side.entry());
+      hasAllHeads &= edit != null && sideHeads.addAll(listHeads(edit));
+    }
+    // The head of a splice against a stale revision covers more than its author saw.
+    isKnown = hasAllHeads && sideEdits.values().stream().noneMatch(this::wasSeenByAll);
+  }
+
+  /** Returns the nodes whose edits {@link #applyEdit} needs. */
+  public List<Id> listSourceNodes() {
+    return replay.listSourceNodes();
+  }
+
+  /** Call it for each edit that the state holds, in causal order. */
+  public void applyEdit(Edit edit) {
+    if (isKnown && (wasSeenByAll(edit) || listHeads(edit).isEmpty())) {
+      EditDecoder.inspect(edit, current.sites, replay);
+      replay.finishEdit();
+    }
+  }
+
+  public SideComparison compareSides() {
+    return new SideComparison(
+        conflict.sides().stream()
+            .map(side -> new MarkedText(Objects.requireNonNullElse(side.value(), ""), side.marks()))
+            .toList(),
+        readBase());
+  }
+
+  /** Returns the earlier text of the conflict's range, or null if it is unknown. */
+  private @Nullable MarkedText readBase() {
+    NodeSource nodes = replay.getNodes();
+    MarkedText text = MarkedText.EMPTY;
+    NodeText shown = NodeText.of(current, node);
+    for (Node member : shown.listMembers()) {
+      Node earlier = nodes.findNode(member.id);
+      if (earlier != null && !Joins.isJoined(nodes, earlier)) {
+        NodeText part = NodeText.of(nodes, earlier);
+        text =
+            (text.text().isEmpty() ? text : text.concat(BREAK))
+                .concat(new MarkedText(part.getCharacters(), part.getMarks(nodes.sites)));
+      }
+    }
+    if (text.text().isEmpty()) {
+      return null;
+    }
+    return new TokenList(new MarkedText(shown.getCharacters(), shown.getMarks(current.sites)))
+        .findCounterpart(conflict.from(), conflict.to(), new TokenList(text));
+  }
+
+  private boolean wasSeenByAll(Edit edit) {
+    return sideHeads.stream()
+        .allMatch(
+            head -> head.covers(current.sites.pack(new Id(edit.site(), edit.firstCounter()))));
+  }
+
+  private List<Entry.TextHead> listHeads(Edit edit) {
+    List<Entry.TextHead> heads = new ArrayList<>();
+    EditDecoder.inspect(
+        edit,
+        current.sites,
+        new StepSink() {
+          @Override
+          public void insertEntry(long nodeId, Entry entry) {
+            if (entry instanceof Entry.TextHead head && replay.getSourceIds().contains(nodeId)) {
+              heads.add(head);
+            }
+          }
+
+          @Override
+          public void createNode(
+              Entry.Placement initial,
+              String type,
+              long childFamily,
+              long textFamily,
+              String text) {}
+
+          @Override
+          public void removeEntry(long nodeId, long entryId) {}
+
+          @Override
+          public void insertText(long family, int[] key, String characters, long copy) {}
+
+          @Override
+          public void removeText(long family, int siteIndex, int offset, int length, long copy) {}
+        });
+    return heads;
+  }
+}
