@@ -180,6 +180,21 @@ for (const [notice, row] of [
   });
 }
 
+test("a column command that only a later group refuses changes no group", async ({
+  openImport,
+}) => {
+  const section = await openImport(
+    createDita(
+      `<table><tgroup cols="3"><thead>${formatRow("", "Bolt", "Dry", "Oiled")}</thead><tbody>${formatRow("", "M10", "50", "40")}</tbody></tgroup>` +
+        `<tgroup cols="3"><tbody>${formatRow('conref="#a/r"', "")}</tbody></tgroup></table>` +
+        formatTable(3, formatRow('id="r"', "M8", "25", "20")),
+    ),
+  );
+  await section.selectText("|Dry");
+  await expectRefusal(section, "reused rows", () => clickAction(section.page, "Move column right"));
+  await expectPrinted(section, "Bolt Dry Oiled M10 50 40 M8 25 20");
+});
+
 test("copy, paste and Enter put no value into a reused row, or under another heading", async ({
   openImport,
 }) => {

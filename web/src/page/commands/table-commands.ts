@@ -198,12 +198,11 @@ function addTableCommand(draft: Draft, table: PageNode, command: TableCommand): 
     draft.refusal = "That move would change a merged cell. Split it first.";
     return;
   }
-  draft.addChange({ kind: "table", table: table.id, command });
-  for (const group of groups) {
-    const [row, column] = [listRows(draft.model, group)[0]?.id, group.columns![columnIndex]!.id];
-    if (row)
-      draft.addChange({ kind: "table", table: group.id, command: { ...command, row, column } });
-  }
+  const otherTables = groups.flatMap((group) => {
+    const row = listRows(draft.model, group)[0]?.id;
+    return row ? { table: group.id, row, column: group.columns![columnIndex]!.id } : [];
+  });
+  draft.addChange({ kind: "table", table: table.id, command: { ...command, otherTables } });
 }
 
 /** A `tgroup` without headings continues the previous one, if that has as many columns. */

@@ -27,7 +27,8 @@ export class BaseVersions {
     }
     if (intent.kind === "table") {
       const scope = intent.command.command === "deleteRow" ? intent.command.row : intent.table;
-      if (isLoaded(model, scope)) intent.baseVersion = this.pageVersion;
+      const scopes = [scope, ...(intent.command.otherTables ?? []).map(({ table }) => table)];
+      if (scopes.every((id) => isLoaded(model, id))) intent.baseVersion = this.pageVersion;
     }
     if (operation?.op !== "delete") return;
     if (isLoaded(model, operation.node)) intent.baseVersion = this.pageVersion;

@@ -24,6 +24,8 @@ export interface TableCommand {
   columnSpan?: number;
   /** The last slot of a span, as its author saw it. */
   end?: { row: NodeId; column: string };
+  /** The further tables that the same edit changes. */
+  otherTables?: { table: NodeId; row: NodeId; column: string }[];
 }
 
 /** The text of a node as the page showed it before a change. */

@@ -110,7 +110,7 @@ function describeRefusal(intent: Intent, { code, message }: ApiError): string {
   if (intent.kind === "table" && code === "bad_range") {
     return "The table has changed meanwhile, so that command was not applied.";
   }
-  if (intent.kind === "table" && message.includes("shares reused rows")) {
+  if (code === "shared_rows") {
     return `That command was not applied: ${message}.`;
   }
   if (intent.kind === "table" && intent.command.command === "setSpans") {

@@ -295,17 +295,6 @@ export class PageSession {
     const count = batch && !isRace && !isPostponed ? batch.intentCount : 0;
     const finished =
       outcome === EXPIRED ? this.removeWithDependents(count) : intents.splice(0, count);
-    if (outcome instanceof ApiError && finished[0]?.kind === "table") {
-      // A column command must not apply only to the other groups of its table.
-      const { group, table } = finished[0];
-      while (
-        intents[0]?.kind === "table" &&
-        intents[0].group === group &&
-        intents[0].table !== table
-      ) {
-        finished.push(intents.shift()!);
-      }
-    }
     if (isRace) delete intents[0]!.batch;
     if (isPostponed) this.setStallReason(outcome.message);
     else this.queue.batch = null;

@@ -156,6 +156,29 @@ export function explainConflict(
           ],
         };
       }
+      if (sides[0]!.action === "insert" && sides[1]!.action === "edit") {
+        return {
+          headline: "A reused row may be under the wrong headings",
+          outcome:
+            "The columns of this table, or of the row's source, changed while it was deleted.",
+          sides: [{ deed: "reused the row" }, { deed: "changed the columns" }],
+          resolutions: [
+            { label: "Delete the row", operations: [{ op: "delete", node: sides[0]!.target! }] },
+            { label: "Keep as it is", operations: [] },
+          ],
+        };
+      }
+      if (sides[0]!.action === "insert" && sides[1]!.action === "delete") {
+        return {
+          headline: "A deleted column still has a merged value",
+          outcome: "The cell was copied when one of its rows or columns was moved or deleted.",
+          sides: [
+            { deed: `made the copy ${quoteTitle(sides[0]!.target)}` },
+            { deed: "deleted the column" },
+          ],
+          resolutions: [{ label: "Keep as it is", operations: [] }],
+        };
+      }
       if (sides[0]!.action === "edit" && sides[1]!.action === "move") {
         return {
           headline: "A row lacks the value of its merged cell",

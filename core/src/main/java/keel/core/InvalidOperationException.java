@@ -13,6 +13,7 @@ public final class InvalidOperationException extends RuntimeException {
     CYCLE,
     NOT_LIVE,
     STALE_REVISION,
+    SHARED_ROWS,
     BAD_RANGE,
     BAD_REQUEST
   }

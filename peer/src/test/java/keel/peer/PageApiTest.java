@@ -11,11 +11,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.function.BinaryOperator;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The endpoints behind the editor's page. */
 class PageApiTest {
@@ -232,29 +232,55 @@ class PageApiTest {
         .containsExactly(ids.get(3));
   }
 
-  /** See journal/bug-open-tree-faults.md. */
   @Test
-  @ExpectedToFail(
-      value = "only visible references are checked",
-      withExceptions = AssertionError.class)
-  void reusedRowIsNotRestoredIntoOtherColumns() throws Exception {
-    insertSection(
-        "{'type':'table','children':["
-            + FULL_ROW.replace("'row',", "'row','attributes':{'id':'restored'},")
-            + "]}");
-    List<String> ids =
-        insertSection(
-            "{'type':'table','children':["
-                + FULL_ROW
-                + ",{'type':'row','attributes':{'conref':'#restored'}}]}");
-    peer.applyEdit("{'op':'delete','node':'%s'}", ids.getLast());
-    int moveStatus = sendCommand(ids.get(1), "{'command':'moveColumn','column':'1','offset':1}");
-    String restore =
-        "{\"operations\":[{\"op\":\"restore\",\"node\":\"%s\"}]}".formatted(ids.getLast());
-    int restoreStatus =
-        peer.sendRequest(peer.createRequest("/edits").POST(BodyPublishers.ofString(restore)))
-            .status();
-    assertThat(List.of(moveStatus, restoreStatus)).contains(400);
+  void reusedRowThatIsRestoredAfterAColumnCommandIsListed() throws Exception {
+    for (boolean changesSource : List.of(false, true)) {
+      String xmlId = "restored-" + changesSource;
+      String source =
+          insertSection(
+                  "{'type':'table','children':[%s]}"
+                      .formatted(
+                          FULL_ROW.replace("'row',", "'row','attributes':{'id':'" + xmlId + "'},")))
+              .get(1);
+      List<String> ids =
+          insertSection(
+              "{'type':'table','children':[%s,{'type':'row','attributes':{'conref':'#%s'}}]}"
+                  .formatted(FULL_ROW, xmlId));
+      String reference = ids.getLast();
+      String deleted = changesSource ? ids.getFirst() : reference;
+      peer.applyEdit("{'op':'delete','node':'%s'}", deleted);
+      String move = "{'command':'moveColumn','column':'1','offset':1}";
+      assertThat(sendCommand(changesSource ? source : ids.get(1), move)).isEqualTo(200);
+      assertThat(parseJson(peer.sendGet("/conflicts").body()).get("items").findValuesAsText("node"))
+          .doesNotContain(reference);
+
+      peer.applyEdit("{'op':'restore','node':'%s'}", deleted);
+
+      JsonNode conflict = readPage(ids.getFirst()).findPath("conflicts").path(0);
+      assertThat(conflict.path("id").asText()).startsWith(reference);
+      peer.applyEdit("{'op':'dismiss','conflict':'%s'}", conflict.get("id").asText());
+      assertThat(readPage(ids.getFirst()).findValue("conflicts")).isNull();
+    }
+  }
+
+  @Test
+  void commandForSeveralTablesChangesAllOrNone() throws Exception {
+    String table = "{'type':'table','children':[" + FULL_ROW + "]}";
+    List<String> first = insertSection(table);
+    List<String> second = insertSection(table);
+    int columnCount = readPage(first.getFirst()).findValue("columns").size();
+    BinaryOperator<String> createCommand =
+        "{'command':'deleteColumn','column':'1','otherTables':[{'table':'%s','column':'%s'}]}"
+            ::formatted;
+
+    assertThat(sendCommand(first.get(1), createCommand.apply(second.get(1), "9"))).isEqualTo(404);
+    assertThat(sendCommand(first.get(1), createCommand.apply(first.get(1), "2"))).isEqualTo(400);
+    assertThat(sendCommand(first.get(1), createCommand.apply("", "1"))).isEqualTo(400);
+    assertThat(readPage(first.getFirst()).findValue("columns")).hasSize(columnCount);
+
+    assertThat(sendCommand(first.get(1), createCommand.apply(second.get(1), "1"))).isEqualTo(200);
+    assertThat(readPage(first.getFirst()).findValue("columns")).hasSize(columnCount - 1);
+    assertThat(readPage(second.getFirst()).findValue("columns")).hasSize(columnCount - 1);
   }
 
   private static List<String> insertSection(String children) throws Exception {

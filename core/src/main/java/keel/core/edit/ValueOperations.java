@@ -10,6 +10,7 @@ import keel.core.state.EntryKind;
 import keel.core.state.Inverse;
 import keel.core.state.Node;
 import keel.core.state.PackedIds;
+import keel.core.table.ColumnPins;
 import keel.core.tree.AttributeScopes;
 import org.jspecify.annotations.Nullable;
 
@@ -114,7 +115,9 @@ final class ValueOperations {
             before.size() == 1
                 && hasOrigin(values, PackedIds.NONE)
                 && (kind == EntryKind.LABEL || entry.isLayout());
-        if (before.contains(entry) && !staysReplaced) {
+        // A concurrent redo deletes the entries of a column again, so it must delete the column
+        // too.
+        if (before.contains(entry) && !staysReplaced && !ColumnPins.isColumnDeletion(name)) {
           retractValue(node, entry);
         }
       }

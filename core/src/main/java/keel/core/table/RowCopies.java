@@ -3,6 +3,8 @@ package keel.core.table;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import keel.core.ArchiveUnavailableException;
 import keel.core.Conflict;
 import keel.core.Id;
@@ -23,20 +25,24 @@ public final class RowCopies {
   public static final int MAX_DEPTH = 4;
 
   private final NodeSource nodes;
+  private final Node node;
+  private final Node table;
   private final NodeView entry;
   private final List<NodeView> entries;
   private final EntryCopies copies;
 
-  private RowCopies(NodeSource nodes, Node copy) {
+  RowCopies(NodeSource nodes, Node node) {
     this.nodes = nodes;
-    Node row = nodes.getOwner(copy.placement);
+    this.node = node;
+    Node row = nodes.getOwner(node.placement);
     Node table = row;
     for (Node parent = nodes.getParent(row);
         parent != null && (table.id == row.id || TableSource.GROUP_TYPES.contains(table.type));
         parent = nodes.getParent(parent)) {
       table = parent;
     }
-    entry = NodeViews.createView(nodes, copy);
+    this.table = table;
+    entry = NodeViews.createView(nodes, node);
     entries = listChildren(NodeViews.createView(nodes, row)).stream().map(this::readNode).toList();
     copies =
         new EntryCopies(this::readNode, this::listChildren, NodeViews.createView(nodes, table));
@@ -70,18 +76,46 @@ public final class RowCopies {
     return false;
   }
 
+  /** Returns the sides of the first conflict that the copy has. */
+  List<Conflict.Side> findConflictSides(Predicate<Node> hasLateEdit) {
+    return Stream.<Supplier<List<Conflict.Side>>>of(
+            this::listCompetingCopySides,
+            () -> listOutdatedCopySides(hasLateEdit),
+            this::listUncoveredRowSides,
+            this::listRetainedColumnSides)
+        .map(Supplier::get)
+        .filter(sides -> !sides.isEmpty())
+        .findFirst()
+        .orElse(List.of());
+  }
+
+  /** Returns a side for the shown copy, and one for the deletion of the column that it retains. */
+  private List<Conflict.Side> listRetainedColumnSides() {
+    if (!copies.isInDeletedColumn(entry)
+        || (entry.text().isEmpty() && listChildren(entry).isEmpty())
+        || copies.listRedundantCopies(entries).contains(entry)) {
+      return List.of();
+    }
+    String name = TableAttributes.DELETED + entry.attributes().get(TableAttributes.COLUMN);
+    Entry.Value deletion =
+        table.getValues(EntryKind.ATTRIBUTE).stream()
+            .filter(value -> value.name().equals(name))
+            .findFirst()
+            .orElseThrow();
+    return List.of(
+        new Conflict.Side(Conflict.Action.INSERT, entry.id(), null, entry.id()),
+        new Conflict.Side(
+            Conflict.Action.DELETE, nodes.sites.unpack(deletion.origin()), null, null));
+  }
+
   /**
    * Returns a side for each of the differing copies of which {@code node} is the first. That of a
    * copy which the grid omits is an insert.
    */
-  public static List<Conflict.Side> listConflictSides(NodeSource nodes, Node node) {
-    if (!isVisibleCopy(node)) {
-      return List.of();
-    }
-    RowCopies row = new RowCopies(nodes, node);
-    List<NodeView> competing = row.copies.listCompetingCopies(row.entry, row.entries);
-    List<NodeView> omitted = row.copies.listRedundantCopies(row.entries);
-    return competing.indexOf(row.entry) != 0
+  private List<Conflict.Side> listCompetingCopySides() {
+    List<NodeView> competing = copies.listCompetingCopies(entry, entries);
+    List<NodeView> omitted = copies.listRedundantCopies(entries);
+    return competing.indexOf(entry) != 0
         ? List.of()
         : competing.stream()
             .map(
@@ -98,28 +132,23 @@ public final class RowCopies {
    * Returns a side for the shown copy {@code node} and one for its source, if it lacks a change
    * that no other conflict names.
    */
-  public static List<Conflict.Side> listOutdatedCopySides(
-      NodeSource nodes, Node node, Predicate<Node> hasLateEdit) {
-    if (!isVisibleCopy(node)) {
-      return List.of();
-    }
-    RowCopies row = new RowCopies(nodes, node);
-    NodeView source = row.copies.findChangedSource(row.entry);
+  private List<Conflict.Side> listOutdatedCopySides(Predicate<Node> hasLateEdit) {
+    NodeView source = copies.findChangedSource(entry);
     if (source == null) {
-      source = row.findChangedCopyAbove(nodes.getOwner(node.placement));
+      source = findChangedCopyAbove(nodes.getOwner(node.placement));
     }
     if (source == null && isAtMovedRow(nodes, node)) {
-      source = row.findChangedSiblingCopy();
+      source = findChangedSiblingCopy();
     }
     if (source == null
-        || !row.copies.listCompetingCopies(row.entry, row.entries).isEmpty()
-        || row.copies.listRedundantCopies(row.entries).contains(row.entry)
-        || row.matchesInSubtree(source, hasLateEdit)) {
+        || !copies.listCompetingCopies(entry, entries).isEmpty()
+        || copies.listRedundantCopies(entries).contains(entry)
+        || matchesInSubtree(source, hasLateEdit)) {
       return List.of();
     }
     return List.of(
         new Conflict.Side(Conflict.Action.EDIT, source.id(), null, source.id()),
-        new Conflict.Side(Conflict.Action.SPLIT, row.entry.id(), null, row.entry.id()));
+        new Conflict.Side(Conflict.Action.SPLIT, entry.id(), null, entry.id()));
   }
 
   /**
@@ -157,21 +186,20 @@ public final class RowCopies {
    * Returns a side for the shown copy {@code node} and one for a row that lacks its value: one
    * author copied the entry for the remaining rows into a row that another moved away.
    */
-  public static List<Conflict.Side> listUncoveredRowSides(NodeSource nodes, Node node) {
-    if (!isVisibleCopy(node) || !isAtMovedRow(nodes, node)) {
+  private List<Conflict.Side> listUncoveredRowSides() {
+    if (!isAtMovedRow(nodes, node)) {
       return List.of();
     }
-    RowCopies row = new RowCopies(nodes, node);
-    if (row.entries.stream().filter(row::hasSameSpan).count() < 2
-        || row.copies.listRedundantCopies(row.entries).contains(row.entry)) {
+    if (entries.stream().filter(this::hasSameSpan).count() < 2
+        || copies.listRedundantCopies(entries).contains(entry)) {
       return List.of();
     }
-    Id uncovered = row.findUncoveredRow();
+    Id uncovered = findUncoveredRow();
     return uncovered == null
         ? List.of()
         : List.of(
-            new Conflict.Side(Conflict.Action.EDIT, row.entry.id(), null, row.entry.id()),
-            new Conflict.Side(Conflict.Action.MOVE, row.entry.id(), null, uncovered));
+            new Conflict.Side(Conflict.Action.EDIT, entry.id(), null, entry.id()),
+            new Conflict.Side(Conflict.Action.MOVE, entry.id(), null, uncovered));
   }
 
   /** A move puts its copies into the moved row, or into the row after that. */
@@ -182,7 +210,7 @@ public final class RowCopies {
             && hasAttribute(ChildLists.findListedSibling(nodes, row, -1), SpanRows.MOVED::equals));
   }
 
-  private static boolean hasAttribute(@Nullable Node node, Predicate<String> isName) {
+  static boolean hasAttribute(@Nullable Node node, Predicate<String> isName) {
     if (node != null) {
       for (Entry stored : node.getEntries()) {
         if (stored instanceof Entry.Value value && isName.test(value.name())) {

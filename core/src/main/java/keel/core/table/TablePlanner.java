@@ -23,7 +23,6 @@ import keel.core.NodeView;
 import keel.core.Operation;
 import keel.core.Position;
 import keel.core.table.TableSource.SourceEntry;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Turns a table command into ordinary operations. Indexes refer to {@link #getGrid}, the table as
@@ -171,8 +170,7 @@ public final class TablePlanner {
         }
       }
     }
-    List<Operation> pins =
-        pinOriginalColumns(entry -> changedEntries.contains(entry.id()), column.id());
+    List<Operation> pins = pinOriginalColumns();
     pins.addAll(tablePins.pinNeighbors(changedEntries));
     grid.rows().stream()
         .flatMap(row -> row.cells().stream())
@@ -260,10 +258,7 @@ public final class TablePlanner {
     operations.add(new Operation.Delete(rows.get(rowIndex).node().id()));
     boolean isInSpan = tablePins.isSpanned(rowIndex) || tablePins.isSpanned(rowIndex + 1);
     Id row = rows.get(rowIndex).node().id();
-    List<Operation> pins =
-        rows.size() == 1
-            ? new ArrayList<>()
-            : pinOriginalColumns(entry -> row.equals(entry.parent()), null);
+    List<Operation> pins = pinOriginalColumns();
     pins.addAll(isInSpan ? tablePins.pinSpans(rowIndex) : List.of());
     for (int index = 0; index < rowIndex; index++) {
       for (Grid.Cell cell : rows.get(index).cells()) {
@@ -309,23 +304,17 @@ public final class TablePlanner {
     return operations;
   }
 
-  /** Pins the undeclared columns, except {@code deletedColumn}, that only removed entries reach. */
-  private List<Operation> pinOriginalColumns(
-      Predicate<NodeView> isRemoved, @Nullable String deletedColumn) {
-    int count = TableAttributes.parseNumber(grid.table().attributes().get("cols"));
-    for (TableSource.SourceRow row : source.rows) {
-      for (SourceEntry entry : row.entries()) {
-        if (!isRemoved.test(entry.node())) {
-          count = Math.max(count, TableSource.getNumber(entry.column()));
-        }
-      }
-    }
+  /**
+   * Pins the columns that only entries imply. Any command that removes entries needs them all, as a
+   * concurrent one may remove the other entries of a column.
+   */
+  private List<Operation> pinOriginalColumns() {
+    int declaredCount = TableAttributes.parseNumber(grid.table().attributes().get("cols"));
     List<Operation> pins = new ArrayList<>();
     for (Grid.Column column : grid.columns()) {
       String name = TableAttributes.ORIGINAL + column.id();
       if (column.colspec() == null
-          && !column.id().equals(deletedColumn)
-          && TableSource.getNumber(column.id()) > count
+          && TableSource.getNumber(column.id()) > declaredCount
           && !grid.table().attributes().containsKey(name)) {
         pins.add(new Operation.SetAttribute(grid.table().id(), name, "true"));
       }
@@ -379,30 +368,14 @@ public final class TablePlanner {
         findEntry(rowIndex, entry)
             .setColumns(listIds(grid.columns().subList(columnIndex, columnIndex + columnSpan))));
     operations.addAll(spanRows.setRowSpan(rowSpan));
-    for (int index = columnIndex + columnSpan; index < columnIndex + anchor.columnSpan(); index++) {
-      if (isOnlyCellOfColumn(anchor, index)) { // A plain table needs an entry to keep the column.
-        operations.add(
-            new Operation.Insert(
-                grid.rows().get(rowIndex).node().id(), Position.LAST, createEntry(index, "")));
-      }
-    }
     Set<Operation> pins =
         new LinkedHashSet<>(tablePins.pinRows(rowIndex, rowIndex + rowSpan, Set.of()));
     if (!SpanIds.hasSpanId(entry)) {
       pins.add(TablePins.pinSpanId(entry));
     }
     pins.addAll(spanRows.listPins());
+    pins.addAll(pinOriginalColumns());
     return new TablePlan(List.copyOf(pins), operations);
-  }
-
-  private boolean isOnlyCellOfColumn(Grid.Cell cell, int columnIndex) {
-    return grid.rows().stream()
-        .flatMap(row -> row.cells().stream())
-        .filter(other -> !other.equals(cell) && !other.entries().isEmpty())
-        .noneMatch(
-            other ->
-                other.columnIndex() <= columnIndex
-                    && columnIndex < other.columnIndex() + other.columnSpan());
   }
 
   private SourceEntry findEntry(int rowIndex, NodeView node) {

@@ -14,7 +14,7 @@ import keel.core.state.EntryKind;
 import keel.core.state.Node;
 import keel.core.state.NodeSource;
 import keel.core.state.SiteTable;
-import keel.core.table.RowCopies;
+import keel.core.table.TableConflicts;
 import org.jspecify.annotations.Nullable;
 
 /** Computes the conflicts that name one node, from the state alone. */
@@ -68,15 +68,10 @@ public final class ConflictFinder {
           .forEach(
               (name, sides) ->
                   finder.addConflict(Conflict.Kind.CONCURRENT_SPLIT, name, 0, 0, sides, 0));
-      List<Conflict.Side> copies = RowCopies.listConflictSides(nodes, node);
-      if (copies.isEmpty()) {
-        copies = RowCopies.listOutdatedCopySides(nodes, node, source -> hasLateEdit(nodes, source));
-      }
-      if (copies.isEmpty()) {
-        copies = RowCopies.listUncoveredRowSides(nodes, node);
-      }
-      if (!copies.isEmpty()) {
-        finder.addConflict(Conflict.Kind.CONCURRENT_SPLIT, copies);
+      List<Conflict.Side> tableSides =
+          TableConflicts.findSides(nodes, node, source -> hasLateEdit(nodes, source));
+      if (!tableSides.isEmpty()) {
+        finder.addConflict(Conflict.Kind.CONCURRENT_SPLIT, tableSides);
       }
     }
     if (!finder.isJoined) {
@@ -138,7 +133,7 @@ public final class ConflictFinder {
         || ChoiceConflicts.hasDisagreement(node)
         || !SeparatedInserts.listUnseenKeeps(node).isEmpty()
         || SeparatedInserts.mayHaveUndoneMove(node)
-        || RowCopies.isCopy(node)
+        || TableConflicts.mayHaveConflict(node)
         || UndoneMoves.findOverriddenDestination(node) != null
         || (node.state.isVisible() && node.hasDeleteMarker())) {
       return true;

@@ -292,14 +292,6 @@ class KnownTreeFaultsTest {
     checkSeeds(WorkloadType.TABLES, 30049432);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "no other entry names the empty column",
-      withExceptions = AssertionError.class)
-  void deletionOfAMergedCellKeepsItsColumns() {
-    checkSeeds(WorkloadType.TABLES, 20000950, 20046744, 30025692);
-  }
-
   /** See journal/bug-restored-copies-miss-conflict.md. */
   @Test
   void restoredCopiesAreInEveryListOfConflicts() {

@@ -1,15 +1,8 @@
 package keel.core.scenario;
 
-import static keel.core.scenario.TableTest.applyPlan;
-import static keel.core.scenario.TableTest.createEntry;
-import static keel.core.scenario.TableTest.createNode;
-import static keel.core.scenario.TableTest.createRow;
-import static keel.core.scenario.TableTest.insertRoot;
-import static keel.core.scenario.TableTest.renderGrid;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import java.util.Map;
 import keel.core.Id;
 import keel.core.Operation;
 import org.junit.jupiter.api.Test;
@@ -72,51 +65,6 @@ class KnownRevertFaultsTest {
     assertThat(peers.getFirst())
         .satisfiesAnyOf(
             peer -> assertThat(peer.renderTree()).doesNotContain("S"),
-            peer -> assertThat(peer.describeConflicts()).isNotEmpty());
-  }
-
-  /** See journal/bug-redone-column-deletion-loses-heading.md. */
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void redoAndConcurrentRevertLeaveNoColumnWithoutItsHeading() {
-    assertColumnHasHeading(false);
-  }
-
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void redoAndConcurrentRevertLeaveNoCopiedValueWithoutItsHeading() {
-    assertColumnHasHeading(true);
-  }
-
-  private static void assertColumnHasHeading(boolean insertsRow) {
-    Peer first = new Peer(Map.of(), 0);
-    Peer second = new Peer(Map.of(), 1);
-    insertRoot(
-        first,
-        createNode(
-            "table",
-            Map.of(),
-            createRow("Bolt", "Torque", "Class"),
-            createNode(
-                "row",
-                Map.of(),
-                createEntry("M10", Map.of()),
-                createEntry("50", Map.of("morerows", "1")),
-                createEntry("a", Map.of())),
-            createRow("M11", "b")));
-    Id deletion = applyPlan(first, planner -> planner.planDeleteColumn(1));
-    second.receiveEdits(first.log);
-    first.undoEdit(first.undoEdit(deletion));
-    second.clockMillis += 1000;
-    if (insertsRow) {
-      applyPlan(second, planner -> planner.planInsertRow(2));
-    }
-    second.revertEdits(deletion);
-    Peer.synchronize(List.of(first, second));
-
-    assertThat(first)
-        .satisfiesAnyOf(
-            peer -> assertThat(renderGrid(peer)).containsAnyOf("Bolt Class|", "Bolt Torque Class|"),
             peer -> assertThat(peer.describeConflicts()).isNotEmpty());
   }
 }

@@ -203,7 +203,11 @@ class TableTest {
     NodeContent row = createRow("1", "2", "3", "4", "5", "6", "7");
     insertRoot(peer, createNode("table", Map.of(), row, row, row));
     TablePlanner planner = new TablePlanner(peer.document, peer.document.getRootId(), peer.random);
-    assertThat(planner.planDeleteColumn(2).pins()).hasSize(6);
+    TablePlan plan = planner.planDeleteColumn(2);
+    assertThat(plan.pins()).hasSize(6 + 7); // The first command also pins each column.
+    commitPlan(peer, plan);
+    planner = new TablePlanner(peer.document, peer.document.getRootId(), peer.random);
+    assertThat(planner.planDeleteColumn(3).pins()).hasSize(6);
   }
 
   /** Each value is the number of its column. One row names its first columns out of order. */

@@ -1,7 +1,10 @@
 package keel.formats.presentation;
 
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import keel.core.ArchiveUnavailableException;
 import keel.core.Id;
 import keel.core.NodeView;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +42,47 @@ public final class SharedRows {
       }
     }
     return null;
+  }
+
+  /**
+   * Returns the deleted references that would share rows between {@code table} and another table
+   * after a restore, as far as this peer has fetched them. May read the whole memory area.
+   */
+  public static List<Id> listDeletedReferences(Presenter presenter, Id table) {
+    ManualTree tree = presenter.tree;
+    Set<Id> references = new LinkedHashSet<>();
+    try {
+      List<NodeView> parts = new ArrayList<>();
+      addAllRowsAndGroups(tree, table, parts);
+      parts.stream()
+          .filter(part -> !part.state().isVisible() && findSourceTable(presenter, part) != null)
+          .forEach(part -> references.add(part.id()));
+      if (parts.stream().anyMatch(part -> part.attributes().containsKey("id"))) {
+        for (Id root : tree.getDocument().listMemoryRoots()) {
+          for (NodeView part : listRowsAndGroups(tree, root, true)) {
+            NodeView source = findSourceTable(presenter, part);
+            if (source != null && source.id().equals(table)) {
+              references.add(part.id());
+            }
+          }
+        }
+      }
+    } catch (ArchiveUnavailableException e) {
+      // A joiner must be able to edit before it has the memory area.
+    }
+    return List.copyOf(references);
+  }
+
+  private static void addAllRowsAndGroups(ManualTree tree, Id parent, List<NodeView> parts) {
+    for (Id child : tree.getDocument().getAllChildren(parent)) {
+      String type = tree.getType(child);
+      if (Grids.holdsCells(type)) {
+        parts.add(tree.getNode(child));
+      }
+      if (Role.fromType(type) == Role.ROWS) {
+        addAllRowsAndGroups(tree, child, parts);
+      }
+    }
   }
 
   private static @Nullable NodeView findSourceTable(Presenter presenter, NodeView part) {

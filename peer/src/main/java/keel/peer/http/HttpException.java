@@ -96,7 +96,7 @@ public final class HttpException extends RuntimeException {
           HttpResponseStatus.NOT_FOUND;
       case CYCLE, NOT_LIVE, STALE_REVISION, RELEASE_EXISTS, AMBIGUOUS_RELEASE ->
           HttpResponseStatus.CONFLICT;
-      case BAD_RANGE, BAD_REQUEST -> HttpResponseStatus.BAD_REQUEST;
+      case SHARED_ROWS, BAD_RANGE, BAD_REQUEST -> HttpResponseStatus.BAD_REQUEST;
     };
   }
 

@@ -1,10 +1,13 @@
 package keel.peer.api.edit;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import keel.core.DocumentView;
 import keel.core.Id;
@@ -12,6 +15,7 @@ import keel.core.InvalidOperationException;
 import keel.core.NodeView;
 import keel.core.Operation;
 import keel.core.table.Grid;
+import keel.core.table.TableConflicts;
 import keel.core.table.TablePlan;
 import keel.core.table.TablePlanner;
 import keel.core.table.TableSlicer;
@@ -30,11 +34,18 @@ final class TableCommand {
   private static final List<String> NAMES =
       List.of("insertRow", "deleteRow", "insertColumn", "deleteColumn", "moveColumn", "setSpans");
 
-  private final Id table;
+  /** A table to which the command applies, with the row and column that it names there. */
+  record Target(Id table, String row, String column) {}
+
+  /** A view that has some rows of the table of {@code target}. */
+  record Slice(Target target, DocumentView view) {}
+
+  /** Bounds the tables that one request reads. */
+  private static final int MAX_OTHER_TABLE_COUNT = 1000;
+
+  private final List<Target> targets = new ArrayList<>();
   private String author = "";
   private String name = "";
-  private String row = "";
-  private String column = "";
   private int offset;
   private int rowSpan = 1;
   private int columnSpan = 1;
@@ -46,7 +57,8 @@ final class TableCommand {
   private @Nullable String endColumn;
 
   TableCommand(Id table, JsonReader reader) throws IOException {
-    this.table = table;
+    String row = "";
+    String column = "";
     reader.nextDocument();
     reader.expectObject();
     for (String field = reader.nextField(); field != null; field = reader.nextField()) {
@@ -60,9 +72,10 @@ final class TableCommand {
         case "columnSpan" -> columnSpan = reader.readClampedInt();
         case "base" -> base = BaseJson.readBase(reader);
         case "end" -> readEnd(reader);
+        case "otherTables" -> readOtherTables(reader);
         default ->
             throw reader.createUnknownFieldError(
-                "author, command, row, column, offset, rowSpan, columnSpan, base, end");
+                "author, command, row, column, offset, rowSpan, columnSpan, base, end, otherTables");
       }
     }
     reader.expectEnd();
@@ -70,6 +83,35 @@ final class TableCommand {
       throw reader.createError(
           "has command %s, expected one of: %s"
               .formatted(JsonReader.quoteValue(name), String.join(", ", NAMES)));
+    }
+    targets.addFirst(new Target(table, row, column));
+    if (targets.stream().map(Target::table).distinct().count() < targets.size()) {
+      throw reader.createError("names a table twice in its path and otherTables");
+    }
+  }
+
+  private void readOtherTables(JsonReader reader) throws IOException {
+    reader.expectArray();
+    while (reader.nextElement()) {
+      if (targets.size() == MAX_OTHER_TABLE_COUNT) {
+        throw reader.createError("has more than " + MAX_OTHER_TABLE_COUNT + " tables");
+      }
+      Id table = null;
+      String row = "";
+      String column = "";
+      reader.expectObject();
+      for (String field = reader.nextField(); field != null; field = reader.nextField()) {
+        switch (field) {
+          case "table" -> table = Id.parse(reader.readString());
+          case "row" -> row = reader.readString();
+          case "column" -> column = reader.readString();
+          default -> throw reader.createUnknownFieldError("table, row, column");
+        }
+      }
+      if (table == null) {
+        throw reader.createError("needs a node id in the field table");
+      }
+      targets.add(new Target(table, row, column));
     }
   }
 
@@ -89,69 +131,103 @@ final class TableCommand {
     return base != null && base.version() != null && name.startsWith("delete") ? base : null;
   }
 
-  /** Refuses a column command that would put the values of a reused row under other headings. */
-  void checkSharedRows(DocumentView snapshot) {
+  /**
+   * Refuses a column command that would put the values of a reused row under other headings.
+   * Returns the changes that list such a row as a conflict if it is deleted now, and restored
+   * later.
+   */
+  List<Operation> checkSharedRows(DocumentView snapshot) {
+    if (!name.endsWith("Column")) {
+      return List.of();
+    }
     // The shared index of targets can be outdated.
     Map<Id, TargetIndex> indexes = new HashMap<>(1);
     Presenter presenter =
         new Presenter(
             new ManualTree(snapshot),
-            () -> indexes.computeIfAbsent(table, _ -> TargetIndex.build(snapshot)));
-    NodeView other = name.endsWith("Column") ? SharedRows.findOtherTable(presenter, table) : null;
-    if (other != null) {
-      throw new InvalidOperationException(
-          InvalidOperationException.Code.BAD_REQUEST,
-          "this table shares reused rows with one in %s, so their columns must stay the same"
-              .formatted(
-                  JsonReader.quoteValue(presenter.formatTitle(presenter.tree.findSection(other)))));
+            () -> indexes.computeIfAbsent(snapshot.getRootId(), _ -> TargetIndex.build(snapshot)));
+    List<Operation> changes = new ArrayList<>();
+    for (Target target : targets) {
+      NodeView other = SharedRows.findOtherTable(presenter, target.table);
+      if (other != null) {
+        throw new InvalidOperationException(
+            InvalidOperationException.Code.SHARED_ROWS,
+            "this table shares reused rows with one in %s, so their columns must stay the same"
+                .formatted(
+                    JsonReader.quoteValue(
+                        presenter.formatTitle(presenter.tree.findSection(other)))));
+      }
+      SharedRows.listDeletedReferences(presenter, target.table)
+          .forEach(reference -> changes.add(TableConflicts.markChangedColumns(reference)));
     }
+    return changes;
   }
 
   String getAuthor() {
     return author;
   }
 
-  /** Returns the slices of the table that the command changes. */
-  Iterator<DocumentView> iterateSlices(DocumentView snapshot) {
-    TableSlicer slicer = new TableSlicer(snapshot, table);
+  /** Returns the slices of the tables that the command changes, each read on demand. */
+  Iterator<Slice> iterateSlices(DocumentView snapshot) {
+    return new Iterator<>() {
+      private int targetIndex = -1;
+      private Iterator<DocumentView> views = Collections.emptyIterator();
+
+      @Override
+      public boolean hasNext() { // Every table has a slice.
+        return views.hasNext() || targetIndex + 1 < targets.size();
+      }
+
+      @Override
+      public Slice next() {
+        if (!views.hasNext()) {
+          views = iterateViews(snapshot, targets.get(++targetIndex));
+        }
+        return new Slice(targets.get(targetIndex), views.next());
+      }
+    };
+  }
+
+  private Iterator<DocumentView> iterateViews(DocumentView snapshot, Target target) {
+    TableSlicer slicer = new TableSlicer(snapshot, target.table);
+    Id row = Id.parse(target.row);
     return switch (name) {
       case "deleteColumn" -> slicer.iterateSlices();
-      case "insertColumn", "moveColumn" ->
-          List.of(slicer.selectColumnSpans(Id.parse(row))).iterator();
+      case "insertColumn", "moveColumn" -> List.of(slicer.selectColumnSpans(row)).iterator();
       default ->
-          List.of(slicer.sliceAround(Id.parse(row), Math.max(Math.abs((long) offset), rowSpan)))
-              .iterator();
+          List.of(slicer.sliceAround(row, Math.max(Math.abs((long) offset), rowSpan))).iterator();
     };
   }
 
   /** Returns null if {@code slice} does not show the column that is to be deleted. */
-  @Nullable TablePlan planSlice(DocumentView slice) {
-    TablePlanner planner = new TablePlanner(slice, table, new SplittableRandom());
+  @Nullable TablePlan planSlice(Slice slice) {
+    Target target = slice.target;
+    TablePlanner planner = new TablePlanner(slice.view, target.table, new SplittableRandom());
     Grid grid = planner.getGrid();
-    int columnIndex = grid.columns().stream().map(Grid.Column::id).toList().indexOf(column);
+    int columnIndex = grid.columns().stream().map(Grid.Column::id).toList().indexOf(target.column);
     if (columnIndex < 0 && !name.endsWith("Row")) {
       if (name.equals("deleteColumn")) {
         return null;
       }
-      throw createMissingColumnError();
+      throw createNotFound(target.table, "column", target.column);
     }
     return switch (name) {
-      case "insertRow" -> planner.planInsertRow(findRow(grid) + offset);
-      case "deleteRow" -> planner.planDeleteRow(findRow(grid));
+      case "insertRow" -> planner.planInsertRow(findRow(grid, target) + offset);
+      case "deleteRow" -> planner.planDeleteRow(findRow(grid, target));
       case "insertColumn" -> planner.planInsertColumn(columnIndex + offset);
       case "deleteColumn" -> planner.planDeleteColumn(columnIndex);
       case "moveColumn" -> planner.planMoveColumns(columnIndex, columnSpan, columnIndex + offset);
       default -> {
-        checkEnd(grid, columnIndex);
-        yield planner.planSetSpans(findRow(grid), columnIndex, rowSpan, columnSpan);
+        checkEnd(grid, target, columnIndex);
+        yield planner.planSetSpans(findRow(grid, target), columnIndex, rowSpan, columnSpan);
       }
     };
   }
 
-  private void checkEnd(Grid grid, int columnIndex) {
+  private void checkEnd(Grid grid, Target target, int columnIndex) {
     List<String> rows = grid.rows().stream().map(each -> each.node().id().toString()).toList();
     List<String> columns = grid.columns().stream().map(Grid.Column::id).toList();
-    if ((endRow != null && rows.indexOf(endRow) - findRow(grid) + 1 != rowSpan)
+    if ((endRow != null && rows.indexOf(endRow) - findRow(grid, target) + 1 != rowSpan)
         || (endColumn != null && columns.indexOf(endColumn) - columnIndex + 1 != columnSpan)) {
       throw new InvalidOperationException(
           InvalidOperationException.Code.BAD_RANGE,
@@ -160,21 +236,26 @@ final class TableCommand {
     }
   }
 
-  InvalidOperationException createMissingColumnError() {
-    return createNotFound("column", column);
+  /** Refuses the command unless each of its tables is among {@code plannedTargets}. */
+  void checkAllPlanned(Set<Target> plannedTargets) {
+    for (Target target : targets) {
+      if (!plannedTargets.contains(target)) {
+        throw createNotFound(target.table, "column", target.column);
+      }
+    }
   }
 
-  private int findRow(Grid grid) {
-    Id id = Id.parse(row);
+  private static int findRow(Grid grid, Target target) {
+    Id id = Id.parse(target.row);
     for (int index = 0; index < grid.rows().size(); index++) {
       if (grid.rows().get(index).node().id().equals(id)) {
         return index;
       }
     }
-    throw createNotFound("row", row);
+    throw createNotFound(target.table, "row", target.row);
   }
 
-  private InvalidOperationException createNotFound(String field, String value) {
+  private static InvalidOperationException createNotFound(Id table, String field, String value) {
     return new InvalidOperationException(
         InvalidOperationException.Code.UNKNOWN_NODE,
         "table " + table + " has no " + field + " " + JsonReader.quoteValue(value));

@@ -3,6 +3,7 @@ package keel.peer.api.edit;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -81,6 +82,11 @@ public final class TableEditResource implements Handler {
     /** A set, because each slice's plan marks a deleted column. */
     private final Set<Operation> changes = new LinkedHashSet<>();
 
+    /** They come last, because an undo recognizes a column deletion by its first change. */
+    private final List<Operation> referenceChanges = new ArrayList<>();
+
+    private final Set<TableCommand.Target> plannedTargets = new HashSet<>();
+
     Execution(Exchange exchange, @Nullable String key) throws IOException {
       this.key = key;
       eventLoop = exchange.getEventLoop();
@@ -97,7 +103,7 @@ public final class TableEditResource implements Handler {
           ? first
           : CompletableFuture.supplyAsync(
                   () -> {
-                    command.checkSharedRows(snapshot);
+                    referenceChanges.addAll(command.checkSharedRows(snapshot));
                     return command.iterateSlices(snapshot);
                   },
                   context.requestWorker())
@@ -106,11 +112,13 @@ public final class TableEditResource implements Handler {
     }
 
     /** Plans slices until their pins fill an edit. An empty result means that all are planned. */
-    private List<Operation> planPins(Iterator<DocumentView> slices) {
+    private List<Operation> planPins(Iterator<TableCommand.Slice> slices) {
       List<Operation> pins = new ArrayList<>();
       while (pins.size() < MAX_OPERATION_COUNT && slices.hasNext()) {
-        TablePlan plan = command.planSlice(slices.next());
+        TableCommand.Slice slice = slices.next();
+        TablePlan plan = command.planSlice(slice);
         if (plan != null) {
+          plannedTargets.add(slice.target());
           pins.addAll(plan.pins());
           changes.addAll(
               command.getBase() == null
@@ -123,11 +131,10 @@ public final class TableEditResource implements Handler {
 
     /** Runs on a worker. All pins precede all changes, so that the changes stay undoable. */
     private CompletableFuture<EditReceipt> savePins(
-        List<Operation> pins, Iterator<DocumentView> slices) {
+        List<Operation> pins, Iterator<TableCommand.Slice> slices) {
       if (pins.isEmpty()) {
-        if (changes.isEmpty()) {
-          throw command.createMissingColumnError();
-        }
+        command.checkAllPlanned(plannedTargets);
+        changes.addAll(referenceChanges);
         return CompletableFuture.completedFuture(List.copyOf(changes))
             .thenComposeAsync(this::saveChanges, eventLoop);
       }
