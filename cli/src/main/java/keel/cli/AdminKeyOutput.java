@@ -11,6 +11,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import keel.formats.ImportedManual;
 import keel.peer.Manuals;
 import keel.peer.access.AdminKey;
+import keel.storage.disk.Disk;
 import org.jspecify.annotations.Nullable;
 
 /** Hands a new manual's administrator key to the user. It never enters the data directory. */
@@ -41,6 +42,7 @@ final class AdminKeyOutput {
     try {
       // The key is durable first, so that no manual exists without it.
       Files.write(keyFile, (key.encode() + "\n").getBytes(US_ASCII), WRITE, SYNC);
+      Disk.syncParentDirectory(keyFile);
       int nodeCount = Manuals.createManual(dataDirectory, manual, key);
       System.err.println("Wrote the administrator key to " + keyFile);
       System.err.println(ADVICE);

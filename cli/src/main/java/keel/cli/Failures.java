@@ -12,6 +12,8 @@ import java.nio.file.NotDirectoryException;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import keel.core.ArchiveUnavailableException;
 import keel.core.InvalidOperationException;
 import keel.core.MalformedDataException;
@@ -31,14 +33,23 @@ final class Failures {
    * expected. Unlike most names, its 72 or more random base64 digits have five capital letters.
    */
   private static final Pattern SECRET_PATTERN =
-      Pattern.compile("(keel(?:-\\s*admin)?[0-9]+\\.)(?:[-_>a-z0-9\\h\\v]*[A-Z]){5}[->\\w\\h\\v]*");
+      Pattern.compile(
+          "(k~e~e~l~(?:-~a~d~m~i~n~)?[0-9]+~\\.)".replace("~", "[>\\h\\v]*")
+              + "(?:[-_>a-z0-9\\h\\v]*[A-Z]){5}[->\\w\\h\\v]*");
 
   private Failures() {}
 
-  static int reportUsageError(ParameterException error) {
+  static int reportUsageError(ParameterException error, String[] arguments) {
     String command = error.getCommandLine().getCommandSpec().qualifiedName();
-    System.err.println(command + ": " + redactSecrets(String.valueOf(error.getMessage())));
-    UnmatchedArgumentException.printSuggestions(error, System.err);
+    if (hasDividedSecret(arguments)) {
+      // The message may quote any part of the secret.
+      System.err.println(
+          command
+              + ": an invitation or key is divided into several arguments; put it in double quotes, or pass its file");
+    } else {
+      System.err.println(command + ": " + redactSecrets(String.valueOf(error.getMessage())));
+      UnmatchedArgumentException.printSuggestions(error, System.err);
+    }
     System.err.println("Run `" + command + " --help` for the usage.");
     return ExitCode.USAGE;
   }
@@ -71,6 +82,18 @@ final class Failures {
           error.getMessage();
       default -> "internal error: " + error + " (" + DEBUG_VARIABLE + "=1 prints the stack trace)";
     };
+  }
+
+  /** Returns whether a secret continues past its argument, other than with the next long option. */
+  private static boolean hasDividedSecret(String[] arguments) {
+    String line =
+        Stream.of(arguments)
+            .map(argument -> argument.replaceAll("\\s", "").replaceFirst("^--[a-z-]+(=|$)", "="))
+            .collect(Collectors.joining(" "));
+    return SECRET_PATTERN
+        .matcher(line)
+        .results()
+        .anyMatch(secret -> secret.group().strip().contains(" "));
   }
 
   private static String redactSecrets(String message) {

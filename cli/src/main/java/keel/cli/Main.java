@@ -107,7 +107,7 @@ public final class Main {
         .registerConverter(String.class, Main::requireDecoded)
         .registerConverter(Path.class, Main::parsePath)
         .registerConverter(InetSocketAddress.class, Main::parseAddress)
-        .setParameterExceptionHandler((error, _) -> Failures.reportUsageError(error))
+        .setParameterExceptionHandler(Failures::reportUsageError)
         .setExecutionExceptionHandler((error, _, _) -> Failures.reportFailure(error));
   }
 

@@ -125,7 +125,15 @@ final class StatusReport {
             .sorted(Comparator.comparingLong(getLag).reversed())
             .toList();
     long behindCount = devices.stream().mapToLong(getLag).filter(lag -> lag > 0).count();
-    lines.add(formatRow("Peers", "%d known, %d behind", devices.size(), behindCount));
+    long unreportedCount =
+        devices.stream().filter(device -> findMember.apply(device).equals(device)).count();
+    lines.add(
+        formatRow(
+            "Peers",
+            "%d known, %d behind%s",
+            devices.size(),
+            behindCount,
+            unreportedCount == 0 ? "" : ", " + unreportedCount + " without a report"));
     if (!devices.isEmpty()) {
       lines.add("");
       lines.add(DeviceTable.formatHeader("CHANGES BEHIND"));
@@ -138,7 +146,9 @@ final class StatusReport {
           table.formatRow(
                   device,
                   status.isTrue(member + "/connected"),
-                  lag == 0 ? "-" : String.format(Locale.ROOT, "%,d", lag))
+                  member.equals(device)
+                      ? "unknown"
+                      : lag == 0 ? "-" : String.format(Locale.ROOT, "%,d", lag))
               + (address.isEmpty() ? "" : " (" + address + ")"));
     }
   }

@@ -6,7 +6,6 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -236,13 +235,12 @@ public final class Manuals {
   public static void writeStatus(Path dataDirectory, OutputStream output) throws IOException {
     DataDirectory directory = new DataDirectory(dataDirectory);
     StoredManual manual = directory.openReadOnly();
-    // A device that has changed its address is stored under each one, the latest first.
-    Set<Integer> deviceIds = new HashSet<>(Set.of(manual.manifest().deviceId()));
+
     List<ReplicationStatus.Member> members = new ArrayList<>();
     long[] idCount = {0};
     manual.document().getVersion().forEachSite((_, counter) -> idCount[0] += counter);
     for (ReplicationStatus.Member member : Synchronizer.listStoredMembers(directory, idCount[0])) {
-      if (deviceIds.add(member.deviceId())) {
+      if (member.deviceId() != manual.manifest().deviceId()) {
         members.add(member);
       }
     }

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +46,11 @@ public interface Disk {
   void deleteFile(String name) throws IOException;
 
   void syncDirectory() throws IOException;
+
+  /** Makes the name of {@code file} durable. */
+  static void syncParentDirectory(Path file) throws IOException {
+    new LocalDisk(Objects.requireNonNull(file.toAbsolutePath().getParent())).syncDirectory();
+  }
 
   /**
    * Locks the directory until the result is closed; returns null if a conflicting lock is held. On

@@ -25,6 +25,7 @@ import java.util.zip.CRC32C;
 import keel.core.ByteReader;
 import keel.core.ByteWriter;
 import keel.core.MalformedDataException;
+import keel.storage.disk.Disk;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -151,6 +152,7 @@ public final class DeviceKey {
     try {
       Files.write(temporaryFile, encodeFile(), WRITE, SYNC);
       Files.move(temporaryFile, file, ATOMIC_MOVE);
+      Disk.syncParentDirectory(file);
     } finally {
       Files.deleteIfExists(temporaryFile);
     }

@@ -129,7 +129,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
             new LinkedBlockingQueue<>(),
             new DefaultThreadFactory("keel-link-worker", true));
     worker.allowCoreThreadTimeOut(true);
-    resolver = new HostResolver(eventLoop, worker);
+    resolver = new HostResolver(eventLoop, worker, InetAddress::getAllByName);
     refusalMonitor = new RefusalMonitor(eventLoop, this::hasConnectionOutside);
   }
 
@@ -202,7 +202,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
     links.add(link);
     refusalMonitor.recordAttempt(address);
     resolver
-        .resolveHost(address.host())
+        .resolveHost(address)
         .thenCombine(tlsReadiness, (host, _) -> new InetSocketAddress(host, address.port()))
         .whenCompleteAsync(
             (target, failure) -> {

@@ -9,7 +9,7 @@ import keel.core.ByteWriter;
 import keel.core.EditRange;
 import keel.replication.Replica;
 import keel.replication.catchup.HistoryDownload;
-import keel.replication.member.Member;
+import keel.replication.member.Sighting;
 import keel.replication.overlay.Overlay;
 import keel.replication.overlay.Route;
 import keel.replication.overlay.SpanningTree;
@@ -143,11 +143,17 @@ final class Heartbeats {
             ? Math.min(connection.unheardMillis, context.getMillis())
             : Long.MAX_VALUE;
     if (connection.remote.hasManual()) {
-      Member member = Objects.requireNonNull(connection.member);
-      member.deviceId = reader.readInt(Integer.MAX_VALUE);
-      member.idCount = reader.readVarint();
-      member.lastSeenMillis = connection.roundTrip.getSightingMillis();
-      member.needsUpgrade = false;
+      int deviceId = reader.readInt(Integer.MAX_VALUE);
+      long idCount = reader.readVarint();
+      connection.sighting =
+          new Sighting(
+              Objects.requireNonNull(connection.member).address,
+              deviceId,
+              connection.link.getDeviceKey(),
+              connection.roundTrip.getSightingMillis(),
+              idCount,
+              false);
+      overlay.table.recordSighting(connection.sighting);
       alarm.compareHashes(connection, reader);
       tree.onRoute(connection, Route.readFrom(reader));
       sitesToConfirm.put(connection, Counters.readFrom(reader));

@@ -8,6 +8,7 @@ import keel.core.MalformedDataException;
 import keel.replication.PeerAddress;
 import keel.replication.member.Member;
 import keel.replication.member.MemberTable;
+import keel.replication.member.Sighting;
 import keel.replication.wire.Connection;
 import keel.replication.wire.Context;
 import keel.replication.wire.MessageType;
@@ -33,7 +34,7 @@ final class Hellos {
 
   private final Context context;
   private final MemberTable table;
-  private final Set<Member> reportedOldMembers = new HashSet<>();
+  private final Set<Long> reportedOldDevices = new HashSet<>();
   private final Set<Member> reportedClocks = new HashSet<>();
 
   Hellos(Context context, MemberTable table) {
@@ -70,11 +71,10 @@ final class Hellos {
     }
     Member member = table.getOrAdd(address);
     connection.member = member;
-    member.deviceKey = connection.link.getDeviceKey();
+
     int deviceId = (int) (reader.readVarint() - 1);
-    member.needsUpgrade = protocolVersion < PROTOCOL_VERSION;
-    if (member.needsUpgrade) {
-      recordOldRelease(member, deviceId);
+    if (protocolVersion < PROTOCOL_VERSION) {
+      recordOldRelease(address, deviceId, connection.link.getDeviceKey());
       connection.closeAndBackOff(OLD_RELEASE_BACKOFF_MILLIS);
       return false;
     }
@@ -82,15 +82,22 @@ final class Hellos {
     return true;
   }
 
-  private void recordOldRelease(Member member, int deviceId) {
+  private void recordOldRelease(PeerAddress address, int deviceId, long deviceKey) {
+    Sighting sighting =
+        new Sighting(
+            address,
+            deviceId,
+            deviceKey,
+            context.scheduler.getWallClockMillis(),
+            table.getIdCount(deviceKey),
+            true);
     if (deviceId >= 0) {
-      member.deviceId = deviceId;
-      member.lastSeenMillis = context.scheduler.getWallClockMillis();
+      table.recordSighting(sighting);
     }
-    if (reportedOldMembers.add(member)) {
+    if (reportedOldDevices.add(sighting.getIdentity())) {
       context.reportWarning(
           "the peer at "
-              + member.address
+              + address
               + " needs the upgrade: it runs an older release of Keel."
               + " It can go on editing, and exchanges edits with this peer once it is upgraded");
     }

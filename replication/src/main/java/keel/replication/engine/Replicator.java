@@ -108,7 +108,7 @@ public final class Replicator implements LinkListener {
   }
 
   /**
-   * Returns the members in the state of an {@link AddressStore}, most recently seen first, each
+   * Returns the devices in the state of an {@link AddressStore}, most recently seen first, each
    * with its lag behind {@code idCount} ids.
    *
    * @throws MalformedDataException if {@code state} is corrupt or too new
@@ -116,7 +116,7 @@ public final class Replicator implements LinkListener {
   public static List<ReplicationStatus.Member> listStoredMembers(byte[] state, long idCount) {
     MemberTable table = new MemberTable();
     StoredState.decodeState(state, table);
-    return table.listByRecency().stream()
+    return table.listDevices().stream()
         .map(member -> MemberDirectory.describeMember(member, false, idCount))
         .toList();
   }
@@ -352,7 +352,7 @@ public final class Replicator implements LinkListener {
       case HEARTBEAT -> onHeartbeat(connection, message);
       case GOODBYE -> overlay.onGoodbye(connection, message.readVarint());
       case MEMBERS -> {
-        overlay.table.mergeMembers(message, connection.roundTrip.getSightingMillis(), true);
+        overlay.table.mergeSightings(message, connection.roundTrip.getSightingMillis(), true);
         requestMaintenance();
       }
       case FRAGMENT -> throw new MalformedDataException("truncated or nested fragment");

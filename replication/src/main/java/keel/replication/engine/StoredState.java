@@ -19,9 +19,9 @@ import keel.replication.wire.StateEnvelope;
  * Saves the member table and the confirmed counters of {@link UnsentEdits} in an {@link
  * AddressStore}.
  *
- * <p>The {@link StateEnvelope} holds the wall-clock time of writing, the members and the counters.
- * The members of version 1 lack the upgrade flag and the device key. Versions 1 and 2 omit the
- * sites that are confirmed in full.
+ * <p>The {@link StateEnvelope} holds the wall-clock time of writing, the sightings, the counters
+ * and any given addresses. The sightings of version 1 lack the upgrade flag and the device key.
+ * Versions 1 and 2 omit the sites that are confirmed in full.
  */
 public final class StoredState {
   /** "KEELPEER" in ASCII, little-endian. */
@@ -64,9 +64,10 @@ public final class StoredState {
     StateEnvelope.Content content = ENVELOPE.decodeState(state);
     ByteReader reader = content.reader();
     long writtenMillis = reader.readVarint();
-    table.mergeMembers(reader, writtenMillis, content.version() > 1);
-    return new UnconfirmedRanges.Saved(
-        Counters.readFrom(reader), content.version() < 3 ? writtenMillis : 0);
+    table.mergeSightings(reader, writtenMillis, content.version() > 1);
+    Counters confirmed = Counters.readFrom(reader);
+    table.readGivenAddresses(reader);
+    return new UnconfirmedRanges.Saved(confirmed, content.version() < 3 ? writtenMillis : 0);
   }
 
   /**
@@ -137,8 +138,9 @@ public final class StoredState {
     return ENVELOPE.encodeState(
         writer -> {
           writer.writeVarint(nowMillis);
-          MemberTable.writeMembers(writer, table.listByRecency(), nowMillis);
+          MemberTable.writeSightings(writer, table.listSightings(), nowMillis);
           confirmed.writeTo(writer);
+          table.writeGivenAddresses(writer);
         });
   }
 }

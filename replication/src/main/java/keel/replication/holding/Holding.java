@@ -41,7 +41,7 @@ public record Holding(
    * Returns the later of two reports, since a device may have come back with an older disk. Two
    * current ones are from copies of one data directory, and the one without the edit counts.
    */
-  static Holding selectReport(Holding first, Holding second) {
+  public static Holding selectReport(Holding first, Holding second) {
     if (first.isCurrent != second.isCurrent) {
       return first.isCurrent ? first : second;
     }

@@ -1,36 +1,27 @@
 package keel.replication.member;
 
 import keel.replication.PeerAddress;
+import org.jspecify.annotations.Nullable;
 
 /** What this peer knows about one address. */
 public final class Member {
-  public static final int UNKNOWN_DEVICE = -1;
 
   /** A monotonic time before all others, from which a difference does not overflow. */
   public static final long NEVER = Long.MIN_VALUE / 2;
 
   public final PeerAddress address;
 
-  /** Known only for a peer that holds the manual; others are not gossiped. */
-  public int deviceId = UNKNOWN_DEVICE;
-
-  /** As in {@link keel.replication.Link#getDeviceKey}. */
-  public long deviceKey;
-
-  /** The wall-clock time at which some peer last heard from it, or 0. */
-  public long lastSeenMillis;
-
-  /** The sum of the counters of its version at that time. */
-  public long idCount;
-
-  /** Whether it then ran a release with an older wire protocol. */
-  public boolean needsUpgrade;
+  /** The latest one of any device here. An address without one is not gossiped. */
+  @Nullable Sighting sighting;
 
   /** The process that last answered here; it reveals aliases, and this peer's own address. */
   public long instanceId;
 
   /** Whether the user or an invitation named the address in this run. */
   public boolean isGiven;
+
+  /** As {@link #isGiven}, in an earlier run. */
+  public boolean wasGiven;
 
   /** The monotonic time at which discovery last reported the address. */
   public long discoveredMillis = NEVER;
@@ -47,7 +38,17 @@ public final class Member {
   /** The monotonic time of the last attempt. */
   public long dialedMillis = NEVER;
 
+  /** The monotonic time at which the first of the stalled handshakes since the last hello ended. */
+  public long stalledMillis = NEVER;
+
+  public boolean isStallReported;
+
   Member(PeerAddress address) {
     this.address = address;
+  }
+
+  /** Returns the wall-clock time at which some peer last heard from this address, or 0. */
+  public long getLastSeenMillis() {
+    return sighting == null ? 0 : sighting.lastSeenMillis();
   }
 }

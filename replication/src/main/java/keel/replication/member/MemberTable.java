@@ -4,35 +4,41 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import keel.core.ByteReader;
 import keel.core.ByteWriter;
 import keel.core.MalformedDataException;
 import keel.replication.PeerAddress;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The known addresses. They are hints: no result depends on the table being complete or right.
- * Times travel as ages, so that a wrong wall clock affects only its own peer.
+ * The known addresses, which are hints for dialing, and the latest sighting of each device. DHCP
+ * and NAT give several devices one address, so the two are kept apart. Times travel as ages, so
+ * that a wrong wall clock affects only its own peer.
  */
 public final class MemberTable {
   private static final int MAX_MEMBER_COUNT = 4096;
+
+  private static final int MAX_GIVEN_ADDRESS_COUNT = 32;
 
   /** An address is dropped once its device has been seen this much later at another one. */
   private static final long SUPERSEDED_MILLIS = 60_000;
 
   private final Map<PeerAddress, Member> members = new LinkedHashMap<>();
+  private final Map<Long, Sighting> sightingsByDevice = new LinkedHashMap<>();
   private long additionCount;
 
   public Collection<Member> getMembers() {
     return members.values();
   }
 
-  /** Returns a number that grows whenever an address is added. */
+  /** Returns a number that grows whenever an address or a device is added. */
   public long getAdditionCount() {
     return additionCount;
   }
@@ -47,71 +53,108 @@ public final class MemberTable {
     return member;
   }
 
-  /** Returns the members that hold the manual, most recently seen first. */
-  public List<Member> listByRecency() {
-    List<Member> result = listIdentified();
-    result.sort(Comparator.comparingLong(member -> -member.lastSeenMillis));
+  /** Returns the latest sighting of each device, the most recent first. */
+  public List<Sighting> listDevices() {
+    List<Sighting> result = new ArrayList<>(sightingsByDevice.values());
+    result.sort(Comparator.comparingLong(sighting -> -sighting.lastSeenMillis()));
     return result;
   }
 
-  /** Returns the number of members that hold the manual. */
+  /** Returns the {@link Sighting#idCount} of the device with {@code deviceKey}, or 0. */
+  public long getIdCount(long deviceKey) {
+    Sighting sighting = sightingsByDevice.get(deviceKey);
+    return sighting == null ? 0 : sighting.idCount();
+  }
+
+  /** Returns the number of addresses with a sighting, or of devices if that is greater. */
   public int countIdentified() {
     int count = 0;
     for (Member member : members.values()) {
-      count += member.deviceId == Member.UNKNOWN_DEVICE ? 0 : 1;
+      count += member.sighting == null ? 0 : 1;
     }
-    return count;
+    return Math.max(count, sightingsByDevice.size());
   }
 
-  private List<Member> listIdentified() {
-    List<Member> result = new ArrayList<>(members.values());
-    result.removeIf(member -> member.deviceId == Member.UNKNOWN_DEVICE);
-    return result;
+  /** Returns the latest sighting at each address, and of each device. */
+  public List<Sighting> listSightings() {
+    Set<Sighting> result = new LinkedHashSet<>();
+    for (Member member : members.values()) {
+      if (member.sighting != null) {
+        result.add(member.sighting);
+      }
+    }
+    result.addAll(sightingsByDevice.values());
+    return new ArrayList<>(result);
   }
 
-  /** Writes up to {@code maxCount} random members, as {@link #writeMembers} does. */
+  /** Records a sighting on a direct link, which replaces any other. */
+  public void recordSighting(Sighting sighting) {
+    getOrAdd(sighting.address()).sighting = sighting;
+    recordDevice(sighting);
+  }
+
+  private void recordDevice(Sighting sighting) {
+    if (sighting.deviceKey() != 0) {
+      sightingsByDevice.remove((long) sighting.deviceId()); // The first release stored no keys.
+    }
+    if (sightingsByDevice.put(sighting.getIdentity(), sighting) == null) {
+      additionCount++;
+    }
+  }
+
+  /** Writes up to {@code maxCount} random sightings, as {@link #writeSightings} does. */
   public void writeSample(ByteWriter writer, int maxCount, long nowMillis, RandomGenerator random) {
-    List<Member> sample = listIdentified();
+    List<Sighting> sample = listSightings();
     Collections.shuffle(sample, random);
-
-    writeMembers(writer, sample.subList(0, Math.min(maxCount, sample.size())), nowMillis);
+    writeSightings(writer, sample.subList(0, Math.min(maxCount, sample.size())), nowMillis);
   }
 
-  /**
-   * Writes a count, then host, port, device id, age, id count, upgrade flag and device key of each
-   * member.
-   */
-  public static void writeMembers(ByteWriter writer, List<Member> members, long nowMillis) {
-    writer.writeVarint(members.size());
-    for (Member member : members) {
-      writeAddress(writer, member.address);
-      writer.writeVarint(member.deviceId);
-      writer.writeVarint(Math.max(0, nowMillis - member.lastSeenMillis));
-      writer.writeVarint(member.idCount);
-      writer.writeByte(member.needsUpgrade ? 1 : 0);
-      writer.writeLong(member.deviceKey);
-    }
+  public static void writeSightings(ByteWriter writer, List<Sighting> sightings, long nowMillis) {
+    writer.writeVarint(sightings.size());
+    sightings.forEach(sighting -> sighting.writeTo(writer, nowMillis));
   }
 
-  /** Reads what {@link #writeMembers} wrote, and keeps the later of two reports on an address. */
-  public void mergeMembers(ByteReader reader, long nowMillis, boolean isCurrentFormat) {
+  /** Reads what {@link #writeSightings} wrote, and keeps the latest of each address and device. */
+  public void mergeSightings(ByteReader reader, long nowMillis, boolean isCurrentFormat) {
     for (int count = reader.readCount(); count > 0; count--) {
-      PeerAddress address = readAddress(reader);
-      int deviceId = reader.readInt(Integer.MAX_VALUE);
-      long lastSeenMillis = nowMillis - Math.max(0, reader.readVarint());
-      long idCount = reader.readVarint();
-      boolean needsUpgrade = isCurrentFormat && reader.readInt(1) == 1;
-      long deviceKey = isCurrentFormat ? reader.readLong() : 0;
-      if (members.size() < 2 * MAX_MEMBER_COUNT) {
-        Member member = getOrAdd(address);
-        if (member.deviceId == Member.UNKNOWN_DEVICE || lastSeenMillis > member.lastSeenMillis) {
-          member.deviceId = deviceId;
-          member.deviceKey = deviceKey;
-          member.lastSeenMillis = lastSeenMillis;
-          member.idCount = idCount;
-          member.needsUpgrade = needsUpgrade;
+      Sighting sighting = Sighting.readFrom(reader, nowMillis, isCurrentFormat);
+      if (Math.max(members.size(), sightingsByDevice.size()) < 2 * MAX_MEMBER_COUNT) {
+        Member member = getOrAdd(sighting.address());
+        if (isLater(sighting, member.sighting)) {
+          member.sighting = sighting;
+        }
+        if (isLater(sighting, sightingsByDevice.get(sighting.getIdentity()))
+            && !lacksKnownKey(sighting)) {
+          recordDevice(sighting);
         }
       }
+    }
+  }
+
+  private static boolean isLater(Sighting sighting, @Nullable Sighting known) {
+    return known == null || sighting.lastSeenMillis() > known.lastSeenMillis();
+  }
+
+  private boolean lacksKnownKey(Sighting sighting) {
+    return sighting.deviceKey() == 0
+        && !sightingsByDevice.containsKey(sighting.getIdentity())
+        && sightingsByDevice.values().stream()
+            .anyMatch(known -> known.deviceId() == sighting.deviceId());
+  }
+
+  /** Writes the given addresses of this run, and then as many of earlier runs as fit the limit. */
+  public void writeGivenAddresses(ByteWriter writer) {
+    members.values().stream()
+        .filter(member -> member.isGiven || member.wasGiven)
+        .sorted(Comparator.comparing(member -> !member.isGiven))
+        .limit(MAX_GIVEN_ADDRESS_COUNT)
+        .forEach(member -> writeAddress(writer, member.address));
+  }
+
+  /** Reads what {@link #writeGivenAddresses} wrote, up to the end of {@code reader}. */
+  public void readGivenAddresses(ByteReader reader) {
+    while (reader.hasRemaining()) {
+      getOrAdd(readAddress(reader)).wasGiven = true;
     }
   }
 
@@ -128,22 +171,29 @@ public final class MemberTable {
     }
   }
 
-  /** Drops superseded addresses, and the least recently seen ones beyond the size limit. */
+  /**
+   * Drops superseded addresses, and the least recently seen addresses and devices beyond the size
+   * limit.
+   */
   public void pruneMembers(Predicate<Member> isInUse) {
-    Map<Integer, Long> latestByDevice = new HashMap<>();
+    listDevices().stream()
+        .skip(MAX_MEMBER_COUNT)
+        .forEach(sighting -> sightingsByDevice.remove(sighting.getIdentity()));
+    List<Member> byRecency = new ArrayList<>(members.values());
+    byRecency.sort(Comparator.comparingLong(member -> -member.getLastSeenMillis()));
     int keptCount = 0;
-    for (Member member : listByRecency()) {
-      long latest = latestByDevice.computeIfAbsent(member.deviceId, _ -> member.lastSeenMillis);
+    for (Member member : byRecency) {
+      Sighting sighting = member.sighting;
+      Sighting latest = sighting == null ? null : sightingsByDevice.get(sighting.getIdentity());
       boolean isObsolete =
-          keptCount >= MAX_MEMBER_COUNT || latest - member.lastSeenMillis > SUPERSEDED_MILLIS;
+          keptCount >= MAX_MEMBER_COUNT
+              || latest == null
+              || latest.lastSeenMillis() - member.getLastSeenMillis() > SUPERSEDED_MILLIS;
       if (isObsolete && !isInUse.test(member)) {
         members.remove(member.address);
       } else {
         keptCount++;
       }
     }
-    members
-        .values()
-        .removeIf(member -> member.deviceId == Member.UNKNOWN_DEVICE && !isInUse.test(member));
   }
 }

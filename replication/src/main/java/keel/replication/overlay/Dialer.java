@@ -186,15 +186,13 @@ public final class Dialer {
             member ->
                 member.discoveredMillis > discoveryHandledMillis
                     && isDiscovered(member)
-                    && member.lastSeenMillis < staleMillis,
+                    && member.getLastSeenMillis() < staleMillis,
             true);
     for (Member member : announced) {
       discoveryHandledMillis = Math.max(discoveryHandledMillis, member.discoveredMillis);
       long recentCount =
-          overlay.table.getMembers().stream()
-              .filter(known -> known.lastSeenMillis >= staleMillis)
-              .mapToInt(known -> known.deviceId)
-              .distinct()
+          overlay.table.listDevices().stream()
+              .filter(known -> known.lastSeenMillis() >= staleMillis)
               .count();
       if (context.random.nextLong(recentCount + 1) < Overlay.MAX_NEIGHBOR_COUNT) {
         dial(transport, member);
@@ -205,7 +203,7 @@ public final class Dialer {
   private void markUnansweredHandshakes() {
     unanswered.clear();
     for (Connection attempt : overlay.listConnections()) {
-      if (attempt.dialed != null && isHandshaking(attempt) && !isPrompt(attempt)) {
+      if (attempt.dialed != null && attempt.isHandshaking() && !isPrompt(attempt)) {
         attempt.dialed.isUnreachable = true;
         unanswered.add(attempt.dialed);
       }
@@ -237,7 +235,7 @@ public final class Dialer {
         .min(
             Comparator.comparing((Member member) -> getGroup(member) != turn)
                 .thenComparingLong(member -> member.dialedMillis)
-                .thenComparingLong(member -> -member.lastSeenMillis))
+                .thenComparingLong(member -> -member.getLastSeenMillis()))
         .ifPresent(member -> dial(transport, member));
     return !candidates.isEmpty();
   }
@@ -248,7 +246,7 @@ public final class Dialer {
   }
 
   private Group getGroup(Member member) {
-    if (member.isGiven || isDiscovered(member)) {
+    if (member.isGiven || member.wasGiven || isDiscovered(member)) {
       return Group.GIVEN_OR_DISCOVERED;
     }
     return isFormerNeighbor(member) ? Group.FORMER_NEIGHBOR : Group.OTHER;
@@ -269,7 +267,7 @@ public final class Dialer {
    */
   private long rankMember(Member member, long wallClockMillis) {
     long ageMillis =
-        isDiscovered(member) ? 0 : Math.max(0, wallClockMillis - member.lastSeenMillis);
+        isDiscovered(member) ? 0 : Math.max(0, wallClockMillis - member.getLastSeenMillis());
     return member.isGiven && previousResponsiveCount == 0 && member.dialedMillis == Member.NEVER
         ? -1
         : ageMillis / RECENCY_MILLIS;
@@ -294,10 +292,6 @@ public final class Dialer {
     return attempt.getState() != State.ESTABLISHED && attempt.getSilenceMillis() < PROMPT_MILLIS;
   }
 
-  private static boolean isHandshaking(Connection attempt) {
-    return attempt.getState() == State.HANDSHAKING || attempt.getState() == State.AWAITING_HELLO;
-  }
-
   /**
    * Returns whether a handshake keeps its member from being dialed again. One member that does not
    * answer is probably paused or busy, and must not be flooded. If several do not, or no link
@@ -307,7 +301,7 @@ public final class Dialer {
   private boolean isAwaited(Connection attempt) {
     boolean isPartitioned =
         context.replica.hasManual() && (previousResponsiveCount == 0 || unanswered.size() > 1);
-    return isHandshaking(attempt)
+    return attempt.isHandshaking()
         && attempt.getSilenceMillis()
             < (isPartitioned ? PROMPT_MILLIS : Tuning.MAX_ROUND_TRIP_MILLIS);
   }

@@ -2,14 +2,15 @@ package keel.replication.overlay;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import keel.core.ByteWriter;
 import keel.replication.ReplicationStatus;
-import keel.replication.member.Member;
 import keel.replication.member.MemberTable;
+import keel.replication.member.Sighting;
 import keel.replication.wire.Connection;
 import keel.replication.wire.Context;
 import keel.replication.wire.MessageType;
@@ -34,36 +35,39 @@ public final class MemberDirectory {
     this.table = overlay.table;
   }
 
-  /** Describes {@code member} for a peer whose version has {@code idCount} ids. */
+  /** Describes the device of {@code sighting} for a peer whose version has {@code idCount} ids. */
   public static ReplicationStatus.Member describeMember(
-      Member member, boolean isConnected, long idCount) {
+      Sighting sighting, boolean isConnected, long idCount) {
     return new ReplicationStatus.Member(
-        member.deviceId,
-        member.deviceKey,
-        member.address,
+        sighting.deviceId(),
+        sighting.deviceKey(),
+        sighting.address(),
         isConnected,
-        member.lastSeenMillis,
-        Math.max(0, idCount - member.idCount),
-        member.needsUpgrade);
+        sighting.lastSeenMillis(),
+        Math.max(0, idCount - sighting.idCount()),
+        sighting.needsUpgrade());
   }
 
   /** Returns the other known devices, most recently seen first. */
   public List<ReplicationStatus.Member> listMembers() {
     List<ReplicationStatus.Member> result = new ArrayList<>();
-    Set<Integer> deviceIds = new HashSet<>();
-    Set<Connection> listedLinks = new HashSet<>();
-    if (context.replica.hasManual()) {
-      deviceIds.add(context.replica.getDeviceId());
-    }
-    for (Member member : table.listByRecency()) {
-      Connection neighbor = overlay.findNeighbor(member);
-      boolean isConnected = neighbor != null && !neighbor.isSuspect();
-      // A device is listed at its latest address, and again only for a link to a clone of it.
-      boolean isNewLink = isConnected && listedLinks.add(neighbor);
-      if (deviceIds.add(member.deviceId) || isNewLink) {
-        result.add(describeMember(member, isConnected, context.version.getIdCount()));
+    long idCount = context.version.getIdCount();
+    Set<Long> connectedDevices = new HashSet<>();
+    // Each link has a row, since it may lead to a copy of another device.
+    for (Connection neighbor : context.neighbors) {
+      if (neighbor.sighting != null && !neighbor.isSuspect()) {
+        connectedDevices.add(neighbor.sighting.getIdentity());
+        result.add(describeMember(neighbor.sighting, true, idCount));
       }
     }
+    for (Sighting sighting : table.listDevices()) {
+      boolean isOwn =
+          context.replica.hasManual() && sighting.deviceId() == context.replica.getDeviceId();
+      if (!isOwn && !connectedDevices.contains(sighting.getIdentity())) {
+        result.add(describeMember(sighting, false, idCount));
+      }
+    }
+    result.sort(Comparator.comparingLong(member -> -member.lastSeenMillis()));
     return result;
   }
 
@@ -80,9 +84,9 @@ public final class MemberDirectory {
     joiners.removeIf(other -> other.remote.hasManual() || other.isTransferring());
     Collections.shuffle(joiners, context.random);
     ByteWriter writer = MessageType.MEMBERS.startMessage();
-    MemberTable.writeMembers(
+    MemberTable.writeSightings(
         writer,
-        List.of(Objects.requireNonNull(source.member)),
+        Stream.ofNullable(source.sighting).toList(),
         context.scheduler.getWallClockMillis());
     joiners.stream()
         .limit(Overlay.MAX_NEIGHBOR_COUNT)
@@ -123,6 +127,7 @@ public final class MemberDirectory {
     table.pruneMembers(
         member ->
             member.isGiven
+                || member.wasGiven
                 || now - member.discoveredMillis < DISCOVERY_RETENTION_MILLIS
                 || member.instanceId == context.instanceId
                 || overlay.findNeighbor(member) != null);

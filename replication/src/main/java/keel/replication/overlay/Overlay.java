@@ -75,6 +75,7 @@ public final class Overlay {
 
   /** Handles a link or an attempt that ended without a goodbye. */
   public void onFailure(Connection connection) {
+    reportStalledHandshake(connection);
     boolean wasEstablished = connection.getState() == State.ESTABLISHED;
     boolean wasReset = wasEstablished && !connection.isSuspect();
     connection.close();
@@ -83,6 +84,26 @@ public final class Overlay {
       member.isUnreachable = !wasReset;
       // A reset is no sign of a partition, but the other end may hold a part of a transfer.
       member.isLost |= wasReset ? connection.isTransferring() : wasEstablished;
+    }
+  }
+
+  /** A refused or unreachable address fails before its handshake, or promptly. */
+  private void reportStalledHandshake(Connection attempt) {
+    Member member = attempt.dialed;
+    if (member == null
+        || !attempt.isHandshaking()
+        || attempt.getAgeMillis() < Tuning.MAX_ROUND_TRIP_MILLIS
+        || member.isStallReported) {
+      return;
+    }
+    if (member.stalledMillis == Member.NEVER) {
+      member.stalledMillis = context.getMillis();
+    } else if (context.getMillis() - member.stalledMillis >= SILENCE_TIMEOUT_MILLIS) {
+      member.isStallReported = true;
+      context.reportWarning(
+          member.address
+              + " accepts connections, but their handshakes time out. Either its peer is paused,"
+              + " or the path drops large packets; check the MTU of any VPN on it");
     }
   }
 
@@ -176,6 +197,8 @@ public final class Overlay {
     boolean wasUnreachable = member.isUnreachable;
     member.instanceId = connection.instanceId;
     member.isUnreachable = false;
+    member.stalledMillis = Member.NEVER;
+    member.isStallReported = false;
     member.isLost = false;
     return wasUnreachable;
   }

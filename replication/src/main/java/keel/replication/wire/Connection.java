@@ -5,6 +5,7 @@ import keel.core.ByteWriter;
 import keel.core.MalformedDataException;
 import keel.replication.Link;
 import keel.replication.member.Member;
+import keel.replication.member.Sighting;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +40,9 @@ public final class Connection {
 
   /** The member at the advertised address; set by the hello. */
   public @Nullable Member member;
+
+  /** From the latest heartbeat; null until the other end holds the manual. */
+  public @Nullable Sighting sighting;
 
   public long instanceId;
   public NeighborState remote = NeighborState.UNKNOWN;
@@ -98,6 +102,11 @@ public final class Connection {
   /** Returns whether live edits travel on this link. */
   public boolean isInTree() {
     return isParent || remote.isChild();
+  }
+
+  /** Returns whether TCP has connected, and the hello has not arrived. */
+  public boolean isHandshaking() {
+    return getState() == State.HANDSHAKING || getState() == State.AWAITING_HELLO;
   }
 
   /** Returns the member whose address reaches the other end, if one is known. */

@@ -11,11 +11,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.List;
 import keel.testkit.process.CommandResult;
 import keel.testkit.process.Launcher;
 import keel.testkit.process.PeerClient;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An argument means the same in every environment, or is refused. */
 class ArgumentsTest extends ProcessFixture {
@@ -130,6 +133,26 @@ class ArgumentsTest extends ProcessFixture {
       assertThat(result.errorOutput().replaceAll("\\s", ""))
           .isNotEmpty()
           .doesNotContain(invitation.substring(6), token);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 10, 28})
+  void noLineOfAWrappedInvitationIsPrinted(int columnCount) throws Exception {
+    String invitation = queryPeer("invite", data).strip();
+    List<String> lines = List.of(invitation.split("(?<=\\G.{" + columnCount + "})", 0));
+    List<String> arguments = new ArrayList<>(List.of("--join"));
+    arguments.addAll(lines);
+
+    for (CommandResult result :
+        List.of(
+            runServe(data, arguments.toArray(String[]::new)),
+            runServe(data, lines.toArray(String[]::new)),
+            runServe(data, "--join-file", String.join("\n", lines)))) {
+      assertThat(result.exitStatus()).isNotZero();
+      assertThat(result.errorOutput())
+          .isNotEmpty()
+          .doesNotContain(lines.subList(1, lines.size() - 1));
     }
   }
 

@@ -20,10 +20,7 @@ class InheritedFilesTest {
 
   @Test
   void peerSyncsInheritedFilesAndKeepsItsLock(@TempDir Path directory) throws Exception {
-    assumeTrue(Files.isExecutable(SystemCallFault.STRACE), "strace is installed");
-    assumeTrue(
-        Launcher.runCommand(new ProcessBuilder(STRACE, "true")).exitStatus() == 0,
-        "this user may trace its own processes");
+    assumeTracing();
     try (Workspace workspace = new Workspace(directory)) {
       Path dataDirectory = workspace.createManual("peer").toRealPath();
       List<Path> expectedPaths = new ArrayList<>(List.of(dataDirectory, directory.toRealPath()));
@@ -58,5 +55,28 @@ class InheritedFilesTest {
         tracer.destroyForcibly().waitFor();
       }
     }
+  }
+
+  @Test
+  void administratorKeyIsSyncedWithItsDirectory(@TempDir Path directory) throws Exception {
+    assumeTracing();
+    Path keyDirectory = Files.createDirectory(directory.resolve("keys")).toRealPath();
+    ProcessBuilder builder =
+        Workspace.KEEL.createProcessBuilder(
+            List.of(
+                "init",
+                "--data",
+                directory.resolve("peer"),
+                "--admin-key",
+                keyDirectory.resolve("admin.key")));
+    builder.command().addAll(0, List.of(STRACE, "-fy", "-etrace=fsync,fdatasync"));
+    assertThat(Launcher.runCommand(builder).errorOutput()).contains("<" + keyDirectory + ">");
+  }
+
+  private static void assumeTracing() throws Exception {
+    assumeTrue(Files.isExecutable(SystemCallFault.STRACE), "strace is installed");
+    assumeTrue(
+        Launcher.runCommand(new ProcessBuilder(STRACE, "true")).exitStatus() == 0,
+        "this user may trace its own processes");
   }
 }

@@ -50,8 +50,11 @@ final class SimulatedCluster {
   }
 
   SimulatedPeer restartPeer(SimulatedPeer peer, boolean hasNewAddress) {
+    return restartPeer(peer, hasNewAddress ? createAddress() : peer.address);
+  }
+
+  SimulatedPeer restartPeer(SimulatedPeer peer, PeerAddress address) {
     killPeer(peer);
-    PeerAddress address = hasNewAddress ? createAddress() : peer.address;
     peers.add(new SimulatedPeer(network, address, peer.replica, peer.storedState));
     peers.getLast().side = peer.side;
     return peers.getLast();

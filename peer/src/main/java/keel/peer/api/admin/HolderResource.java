@@ -2,9 +2,12 @@ package keel.peer.api.admin;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.Map;
 import keel.core.Id;
 import keel.core.InvalidOperationException;
+import keel.core.Release;
+import keel.core.document.Document;
 import keel.formats.JsonReader;
 import keel.peer.access.Device;
 import keel.peer.api.context.ApiContext;
@@ -29,7 +32,26 @@ public final class HolderResource implements Handler {
           "this peer has no edit " + JsonReader.quoteValue(exchange.getPathParameter()));
     }
     exchange.sendJsonWhenDone(
-        context.network().findHolders(edit), reports -> json -> writeDevices(json, reports));
+        context.network().findHolders(edit),
+        reports -> json -> writeDevices(json, addIssuer(edit, reports)));
+  }
+
+  /**
+   * A release is sent only once it is durable on its issuer, so it is also the issuer's receipt.
+   */
+  private Map<Long, Holding> addIssuer(Id edit, Map<Long, Holding> reports) {
+    Document document = context.replica().getDocument();
+    Map<Long, Holding> result = new HashMap<>(reports);
+    for (Release release : document.getReleases().listAll()) {
+      if (release.id().equals(edit)) {
+        context.network().listMembers().stream()
+            .filter(member -> document.isSiteOfDevice(edit.site(), member.deviceId()))
+            .map(
+                member -> new Holding(member.deviceKey(), false, true, false, release.timeMillis()))
+            .forEach(report -> result.merge(report.deviceKey(), report, Holding::selectReport));
+      }
+    }
+    return result;
   }
 
   private void writeDevices(JsonGenerator json, Map<Long, Holding> reports) throws IOException {
