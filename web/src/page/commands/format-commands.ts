@@ -6,6 +6,12 @@ import type { FieldRange } from "../model/selection";
 import { FORMATS, getFormat, type Format } from "../model/vocabulary";
 import type { Draft } from "./draft";
 
+/** Applying a key removes its value. */
+const EXCLUDED_FORMATS: Partial<Record<Format, Format>> = {
+  subscript: "superscript",
+  superscript: "subscript",
+};
+
 /** Returns the formats of the first selected character, or of the one before a caret. */
 export function listFormats(node: PageNode, from: Position, isCollapsed: boolean): Set<Format> {
   const index = isCollapsed ? Math.max(0, from.offset - 1) : from.offset;
@@ -21,7 +27,17 @@ export function toggleFormat(draft: Draft, format: Format): void {
     .getExtent()
     .ranges.filter(({ field, from, to }) => field === "text" && from < to);
   const isOn = !ranges.every((range) => isCovered(draft, range, format));
-  for (const range of ranges) setFormat(draft, range, format, isOn);
+  const excluded = isOn && EXCLUDED_FORMATS[format];
+  for (const range of ranges) {
+    if (excluded) setFormat(draft, range, excluded, false);
+    setFormat(draft, range, format, isOn);
+  }
+}
+
+/** Returns the formats of the next typed text after `format` is toggled in `formats`. */
+export function toggleChosenFormat(formats: ReadonlySet<Format>, format: Format): Set<Format> {
+  const removed = formats.has(format) ? format : EXCLUDED_FORMATS[format];
+  return new Set([...formats, format].filter((other) => other !== removed));
 }
 
 /** Gives `range`, which was just inserted, exactly `formats`. Other markup stays. */

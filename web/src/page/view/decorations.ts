@@ -24,6 +24,8 @@ export const CONFLICT_NAMES: Record<ConflictKind, string> = {
   edited_while_deleted: "Edited while deleted",
 };
 
+const GRAPHEME_SEGMENTER = new Intl.Segmenter();
+
 /** The ranges of a search hit, which stay marked while the node has this `text`. */
 export interface SearchMatches {
   node: NodeId;
@@ -104,16 +106,18 @@ function decorateConflict(
     Object.assign(badge.dataset, { action: "review", target: id });
     return badge;
   };
+  // Chromium's End key does nothing before a widget that starts a line.
+  const side = end === field.start && field.length > 0 ? -1 : 1;
   return [
     Decoration.inline(start, end, { class: "page-conflict" }),
-    Decoration.widget(end, createBadge, { key: id + text, side: 1, stopEvent: () => true }),
+    Decoration.widget(end, createBadge, { key: id + text, side, stopEvent: () => true }),
   ];
 }
 
 function decorateCursor(
   model: PageModel,
   index: FieldIndex,
-  { session, name, color, cursor }: Collaborator,
+  { name, color, cursor }: Collaborator,
 ): Decoration[] {
   const node = cursor && model.nodes.get(cursor.node);
   if (!node) return [];
@@ -124,20 +128,48 @@ function decorateCursor(
   const text = node[field.field];
   const anchor = field.start + clampOffset(text, Math.max(0, cursor.anchor));
   const head = field.start + clampOffset(text, Math.max(0, cursor.head));
-  const createCaret = () => {
-    const caret = createElement("span", "page-cursor", "");
-    caret.dataset.name = name || "Someone";
-    caret.style.setProperty("--cursor-color", color);
-    return caret;
-  };
   const style = `--cursor-color: ${color}`;
   return [
     Decoration.inline(Math.min(anchor, head), Math.max(anchor, head), {
       class: "page-remote-selection",
       style,
     }),
-    Decoration.widget(head, createCaret, { key: session + name + color, side: 1 }),
+    decorateCaret(field, text, head - field.start, { "data-name": name || "Someone", style }),
   ];
+}
+
+/**
+ * Draws a caret at `offset` of `text` as an edge of the adjacent character. Only an empty line gets
+ * a widget, because Home, End and the arrow keys stop at one in Chromium.
+ */
+function decorateCaret(
+  { start }: RenderedField,
+  text: string,
+  offset: number,
+  attributes: { "data-name": string; style: string },
+): Decoration {
+  const graphemes = GRAPHEME_SEGMENTER.segment(text);
+  const adjacent = [graphemes.containing(offset), graphemes.containing(offset - 1)].find(
+    (grapheme) => grapheme && !/[\r\n]/.test(grapheme.segment),
+  );
+  if (adjacent) {
+    const { index, segment } = adjacent;
+    return Decoration.inline(start + index, start + index + segment.length, {
+      ...attributes,
+      nodeName: "span",
+      class: index < offset ? "page-cursor page-cursor-after" : "page-cursor",
+    });
+  }
+  const createCaret = () => {
+    const caret = createElement("span", "page-cursor", "");
+    caret.dataset.name = attributes["data-name"];
+    caret.style.cssText = attributes.style;
+    return caret;
+  };
+  return Decoration.widget(start + offset, createCaret, {
+    key: JSON.stringify(attributes),
+    side: 1,
+  });
 }
 
 function createElement(tag: string, className: string, text: string): HTMLElement {

@@ -5,13 +5,17 @@
 import { Fragment, type Node } from "prosemirror-model";
 import { EditorState, NodeSelection, Selection, TextSelection } from "prosemirror-state";
 import type { Transaction } from "prosemirror-state";
-import { ReplaceStep } from "prosemirror-transform";
 import { DecorationSet, EditorView, type DirectEditorProps } from "prosemirror-view";
 import type { Deletion, DeletionSize } from "../../deletion-size";
 import type { Collaborator, Highlight } from "../../page-contract";
 import { deleteSelection } from "../commands/delete-selection";
 import { Draft, type Command } from "../commands/draft";
-import { listFormats, setFormats, toggleFormat } from "../commands/format-commands";
+import {
+  listFormats,
+  setFormats,
+  toggleChosenFormat,
+  toggleFormat,
+} from "../commands/format-commands";
 import { insertText } from "../commands/text-commands";
 import type { EditedValue } from "../commands/value-marks";
 import { renewRun, startRun, type TypingRun } from "../commands/typing-run";
@@ -22,6 +26,7 @@ import type { Format } from "../model/vocabulary";
 import { applyAliases, type Aliases } from "../sync/intents";
 import type { PageSession } from "../sync/session";
 import { UndoHistory } from "../sync/undo-history";
+import { isSelectionDeletion, readReplacement } from "./browser-changes";
 import { CaretWindow, MISSING_WINDOW_MESSAGE } from "./caret-window";
 import { createDecorations, type SearchMatches } from "./decorations";
 import { watchDeferredCompositions } from "./deferred-composition";
@@ -73,6 +78,8 @@ export class Editor {
     this.listener.confirmDeletion(deletion),
   );
   private decorations = DecorationSet.empty;
+  /** True while ProseMirror reads the result of one of the browser's own formatting commands. */
+  private isBrowserFormatting = false;
 
   constructor(
     parent: HTMLElement,
@@ -99,6 +106,9 @@ export class Editor {
       state: EditorState.create({ doc: this.index.doc }),
       decorations: () => this.decorations,
       dispatchTransaction: (transaction) => this.handleTransaction(transaction),
+      // ProseMirror invents Enter or Backspace for a change of the DOM that resembles their effect.
+      handleKeyDown: (view, event) =>
+        !this.isBrowserFormatting && props.handleKeyDown?.(view, event),
       handleTextInput: (_view, _from, _to, text) => this.typeAcrossFields(text),
     });
     const { dom } = this.view;
@@ -112,6 +122,11 @@ export class Editor {
       if (this.deferredInput.deferInput(() => this.typeText(data)) || this.typeAcrossFields(data)) {
         event.preventDefault();
       }
+    });
+    dom.addEventListener("input", (event) => {
+      if (!/^(format|insert\w+List)/.test((event as InputEvent).inputType)) return;
+      this.isBrowserFormatting = true;
+      queueMicrotask(() => (this.isBrowserFormatting = false));
     });
     // The browser applies these to the text as it is shown, so earlier input must come first.
     for (const type of ["mousedown", "compositionstart", "blur"]) {
@@ -281,8 +296,7 @@ export class Editor {
   toggleFormat(format: Format): boolean {
     return this.runCommand((draft) => {
       if (!draft.isCollapsed) return toggleFormat(draft, format);
-      this.chosenFormats = this.listActiveFormats();
-      if (!this.chosenFormats.delete(format)) this.chosenFormats.add(format);
+      this.chosenFormats = toggleChosenFormat(this.listActiveFormats(), format);
     });
   }
 
@@ -393,20 +407,20 @@ export class Editor {
     if (!transaction.docChanged) {
       const hasMoved = !transaction.selection.eq(this.view.state.selection);
       this.view.updateState(this.view.state.apply(transaction));
-      if (hasMoved) this.adoptViewSelection();
+      const isClick = transaction.getMeta("pointer") === true;
+      // ProseMirror does not write an unchanged selection to the DOM, whose own may be elsewhere.
+      if (isClick && !hasMoved) this.view.focus();
+      if (isClick || hasMoved) this.adoptViewSelection();
       return;
     }
-    const [step, ...others] = transaction.steps;
-    const isReplacement = step instanceof ReplaceStep && others.length === 0;
-    const from = isReplacement && this.index.toPosition(step.from);
-    const to = isReplacement && this.index.toPosition(step.to);
-    const isInline = isReplacement && step.slice.content.content.every((node) => node.isInline);
-    if (isInline && from && to && isSameField(from, to) && !this.isCaretHidden) {
-      const { content } = step.slice;
-      this.typeText(content.textBetween(0, content.size), [from, to], transaction);
-    } else {
-      // The only other change that a browser makes by itself is to delete a selection.
+    const replacement = readReplacement(transaction, this.index);
+    if (replacement && !this.isCaretHidden && (this.composition || !replacement.isMarkupOnly)) {
+      this.typeText(replacement.text, replacement.range, transaction);
+    } else if (this.composition || isSelectionDeletion(transaction, this.view.state.selection)) {
+      // A composition replaces the selection.
       this.runCommandOnShownText((draft) => void deleteSelection(draft, "replace"));
+    } else {
+      this.render();
     }
   }
 

@@ -1,5 +1,6 @@
 import type { Node } from "prosemirror-model";
 import type { Field, Position } from "../model/anchors";
+import { isInsideLineBreak } from "./line-breaks";
 
 export interface RenderedField extends Field {
   /** The document position of offset 0. */
@@ -42,7 +43,9 @@ export class FieldIndex {
 
   /** Returns undefined for a position between blocks. */
   toPosition(documentPosition: number): Position | undefined {
-    const { parent, parentOffset } = this.doc.resolve(documentPosition);
+    const { parent, parentOffset } = this.doc.resolve(
+      isInsideLineBreak(this.doc, documentPosition) ? documentPosition - 1 : documentPosition,
+    );
     const { node, field } = this.readField(parent);
     return parent.isTextblock ? { node, field, offset: parentOffset } : undefined;
   }

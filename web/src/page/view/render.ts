@@ -15,6 +15,7 @@ import {
 import { describeType, getFormat, getRole, holdsText, isAdmonition } from "../model/vocabulary";
 import type { Role } from "../model/vocabulary";
 import { getLinkAttributes } from "./generated-text";
+import { renderText } from "./line-breaks";
 import type { RenderCache } from "./render-cache";
 import { schema, type DomAttributes } from "./schema";
 import {
@@ -142,7 +143,7 @@ export class PageRenderer {
       "data-placeholder": role === "section" ? UNTITLED_SECTION : "Title (optional)",
     };
     const tag = role === "section" ? `h${Math.min(level, 6)}` : "p";
-    const content = node.label ? schema.text(node.label) : null;
+    const content = node.label ? renderText(node.label) : null;
     return schema.nodes.field.create({ tag, node: node.id, field: "label", dom }, content);
   }
 
@@ -284,7 +285,7 @@ export class PageRenderer {
 
   renderInline(text: string, marks: readonly Mark[]): Node[] {
     if (marks.length === 0 && !text.includes(OBJECT_CHARACTER)) {
-      return text ? [schema.text(text)] : [];
+      return text ? [renderText(text)] : [];
     }
     const boundaries = new Set([text.length, ...marks.flatMap(({ from, to }) => [from, to])]);
     for (const { index } of text.matchAll(/\uFFFC/g)) boundaries.add(index).add(index + 1);
@@ -307,7 +308,7 @@ export class PageRenderer {
         };
         styles = schema.marks.markup.create(attrs).addToSet(styles);
       }
-      const inline = isObject ? renderObject(object) : schema.text(text.slice(from, to));
+      const inline = isObject ? renderObject(object) : renderText(text, from, to);
       content.push(inline.mark(styles));
       from = to;
     }
