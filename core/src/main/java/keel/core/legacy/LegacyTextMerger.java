@@ -40,6 +40,11 @@ public final class LegacyTextMerger extends TextMerger {
   }
 
   @Override
+  protected boolean readsSentences() {
+    return false;
+  }
+
+  @Override
   protected boolean skipsPair(Piece piece) {
     return rules != MergeRules.FORMAT_2 && super.skipsPair(piece);
   }

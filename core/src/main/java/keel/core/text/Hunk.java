@@ -7,7 +7,7 @@ import java.util.List;
  *
  * @param sides one branch for each distinct text
  * @param showsFirstSide false if no version can be shown whole, so that the hunk shows at most an
- *     {@link UnchangedWord}
+ *     {@link UnchangedWord}, or the undisputed words of a sentence
  * @param equalSides the branches whose authors wrote the shown text too, with other characters
  * @param sharedSides the sides whose text another branch has too
  * @param markChanges the changes of marks alone by which the sides differ

@@ -2,6 +2,8 @@ package keel.core.text;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import keel.core.state.Entry.TextSides;
 import keel.core.state.EntryKind;
 import keel.core.state.HiddenSide;
@@ -10,8 +12,9 @@ import keel.core.state.OrderKeys;
 import keel.core.state.SiteTable;
 
 /**
- * Extends a stored side over the rest of its quantity, if an author who had not seen that side has
- * changed it. A choice then gives the number with the unit that its author saw.
+ * Extends a stored side that is only a part of a sentence with a digit, if an author who had not
+ * seen that side has changed the rest. Such a side dates from format 3, or from before its sentence
+ * had a digit.
  */
 record SideExtender(List<Cell> cells, List<Hunk> hunks, Heads heads, SiteTable sites) {
   /** Bounds the work of a merge in a paragraph whose conflicts nobody resolves. */
@@ -35,43 +38,43 @@ record SideExtender(List<Cell> cells, List<Hunk> hunks, Heads heads, SiteTable s
     }
   }
 
-  /** Returns {@code entry} with the rest of its quantity as the heads {@code viewers} have it. */
+  /** Returns {@code entry} with the rest of its sentence as the heads {@code viewers} have it. */
   TextSides extendEntry(Node family, TextSides entry, BitSet viewers) {
     if (entry.upperFamily() != family.id || viewers.isEmpty()) {
       return entry;
     }
+    List<HiddenSide> sides = entry.sides();
+    Branch viewer = Branch.ofHead(viewers.nextSetBit(0), 0);
     int before = findSpace(family, entry.lower());
     int after = findSpace(family, entry.upper());
-    List<HiddenSide> sides = entry.sides();
-    int start = findBound(before, -1, sides, viewers);
-    int end = findBound(after, 1, sides, viewers);
-    if ((start == before && end == after)
-        || (start != before && followsSideOfQuantity(family, start))
+    int start = findBound(before, -1, sides, viewer);
+    int end = findBound(after, 1, sides, viewer);
+    List<Cell> prefix = start == before ? List.of() : cells.subList(start + 1, before + 1);
+    List<Cell> suffix = end == after ? List.of() : cells.subList(after, end);
+    if (!(isChanged(prefix, viewer) || isChanged(suffix, viewer))
+        || Stream.of(prefix, Confirmations.listCells(entry, family, cells, sites), suffix)
+            .flatMap(List::stream)
+            .noneMatch(cell -> Words.hasDigit(cell.render()))
         || !sides.stream()
             .allMatch(
                 side ->
                     side.isBetween(
                         family.id,
-                        start == before ? TextRange.MIN_KEY : entry.lower(),
-                        end == after ? TextRange.MAX_KEY : entry.upper(),
-                        sites))
-        // A hunk that lies outside the range is another conflict.
-        || hunks.stream()
-            .anyMatch(
-                hunk ->
-                    (start < hunk.to() && hunk.to() <= before)
-                        || (after < hunk.from() && hunk.from() < end))) {
+                        prefix.isEmpty() ? TextRange.MIN_KEY : entry.lower(),
+                        suffix.isEmpty() ? TextRange.MAX_KEY : entry.upper(),
+                        sites))) {
       return entry;
     }
-    List<Cell> prefix = start == before ? List.of() : cells.subList(start + 1, before + 1);
-    List<Cell> suffix = end == after ? List.of() : cells.subList(after, end);
-    Branch viewer = Branch.ofHead(viewers.nextSetBit(0), 0);
     return new TextSides(
         entry.id(),
         entry.winner(),
-        prefix.isEmpty() ? entry.lower() : getKey(start, prefix.getFirst().range.lower()),
+        prefix.isEmpty()
+            ? entry.lower()
+            : isSpace(start) ? cells.get(start).getLastKey() : prefix.getFirst().range.lower(),
         family.id,
-        suffix.isEmpty() ? entry.upper() : getKey(end, suffix.getLast().range.upper()),
+        suffix.isEmpty()
+            ? entry.upper()
+            : isSpace(end) ? cells.get(end).getFirstKey() : suffix.getLast().range.upper(),
         false,
         sides.stream()
             .map(
@@ -84,23 +87,12 @@ record SideExtender(List<Cell> cells, List<Hunk> hunks, Heads heads, SiteTable s
             .toList());
   }
 
-  /** Returns whether a side ends at the space {@code index}, and takes the next word itself. */
-  private boolean followsSideOfQuantity(Node family, int index) {
-    return isShownSpace(index)
-        && family.<TextSides>getList(EntryKind.TEXT_SIDE).stream()
-            .filter(entry -> !entry.isClosed())
-            .filter(
-                entry ->
-                    entry.sides().stream().anyMatch(side -> Words.mayStartQuantity(side.text())))
-            .map(TextSides::upper)
-            .anyMatch(key -> OrderKeys.compare(cells.get(index).getFirstKey(), key, sites) == 0);
-  }
-
-  /** Returns the index of the shown space {@code key}, or -1. */
+  /** Returns the index of the single space {@code key}, or -1. */
   private int findSpace(Node family, int[] key) {
     for (int index = 0; index < cells.size(); index++) {
       Cell cell = cells.get(index);
-      if (isShownSpace(index)
+      if (isSpace(index)
+          && cell.text.length() == 1
           && cell.range.family().id == family.id
           && OrderKeys.compare(cell.getFirstKey(), key, sites) == 0) {
         return index;
@@ -110,68 +102,34 @@ record SideExtender(List<Cell> cells, List<Hunk> hunks, Heads heads, SiteTable s
   }
 
   /**
-   * Returns the index past the changed words that form a quantity with one of {@code sides}, in the
-   * direction {@code step} from the index {@code space}; or {@code space} if there are none.
+   * Returns the index past the sentence of {@code sides}, in the direction {@code step} from the
+   * index {@code space}; or {@code space} if they end it, or the rest is unknown or has a paragraph
+   * break.
    */
-  private int findBound(int space, int step, List<HiddenSide> sides, BitSet viewers) {
-    Branch viewer = Branch.ofHead(viewers.nextSetBit(0), 0);
-    String middle = " ";
-    int bound = space;
-    for (int start = space, end;
-        isShownSpace(start) && cells.get(start).isIn(viewer);
-        start = end) {
-      end = start + step;
-      while (isText(end, cells.get(space).range)
-          && !(isShownSpace(end) && cells.get(end).isIn(viewer))) {
-        end += step;
-      }
-      List<Cell> block = cells.subList(Math.min(start, end) + 1, Math.max(start, end));
-      String own = Cell.renderView(block, viewer);
-      String shown = Cell.renderShown(block);
-      if (!own.equals(shown)) {
-        boolean isBounded =
-            end < 0
-                || end == cells.size()
-                || isShownSpace(end)
-                || (cells.get(end).isStoredBreak() && cells.get(end).isIn(viewer));
-        if (!isBounded
-            || block.stream().anyMatch(cell -> cell.isInAll(viewers) != cell.isInAny(viewers))
-            || !changesQuantity(sides, middle, own, shown, step)) {
-          break;
-        }
-        bound = end;
-      } else if (!Words.mayBeGroup(own)) {
-        break;
-      }
-      middle = step < 0 ? " " + own + middle : middle + own + " ";
+  private int findBound(int space, int step, List<HiddenSide> sides, Branch viewer) {
+    if (space < 0
+        || !cells.get(space).isIn(viewer)
+        || sides.stream().noneMatch(side -> Sentences.mayContinue(side.text(), step > 0))) {
+      return space;
     }
-    return bound;
+    List<Branch> branches =
+        IntStream.range(0, heads.size()).mapToObj(head -> Branch.ofHead(head, 0)).toList();
+    int bound = new SentenceBoundaries(cells, branches).findBoundary(space, step);
+    return IntStream.range(Math.min(space, bound) + 1, Math.max(space, bound))
+            .mapToObj(cells::get)
+            .allMatch(cell -> cell.text.length() > 0 && cell.range.equals(cells.get(space).range))
+        ? bound
+        : space;
   }
 
-  private static boolean changesQuantity(
-      List<HiddenSide> sides, String middle, String own, String shown, int step) {
-    return (step > 0 || !Words.isPrefixed(own, shown))
-        && sides.stream()
-            .anyMatch(side -> Words.changesQuantity(side.text(), middle, own, shown, step > 0));
+  /** Words that are only added beside a side stay outside its range. */
+  private static boolean isChanged(List<Cell> rest, Branch viewer) {
+    List<String> words = Words.split(Cell.renderView(rest, viewer));
+    return !words.isEmpty() && !words.equals(Words.split(Cell.renderShown(rest)));
   }
 
-  private boolean isText(int index, TextRange range) {
-    return 0 <= index
-        && index < cells.size()
-        && cells.get(index).text.length() > 0
-        && cells.get(index).range.equals(range);
-  }
-
-  private boolean isShownSpace(int index) {
-    return 0 <= index
-        && index < cells.size()
-        && cells.get(index).isShown
-        && cells.get(index).kind == Cell.Kind.SPACE
-        && cells.get(index).text.length() == 1;
-  }
-
-  private int[] getKey(int index, int[] rangeBound) {
-    return isShownSpace(index) ? cells.get(index).getFirstKey() : rangeBound;
+  private boolean isSpace(int index) {
+    return 0 <= index && index < cells.size() && cells.get(index).kind == Cell.Kind.SPACE;
   }
 
   private HiddenSide readSide(List<Cell> range, Branch branch, long author) {

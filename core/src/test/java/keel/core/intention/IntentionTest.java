@@ -32,9 +32,7 @@ class IntentionTest {
     assertThat(result.failures()).isEmpty();
     assertThat(result.counters().get("actions")).isGreaterThan(HISTORY_COUNT);
 
-    // Replacements on both sides of an unchanged number conflict.
-    assertThat(result.counters().getOrDefault(IntentionChecker.NEEDLESS_CONFLICTS, 0L))
-        .isLessThanOrEqualTo(type == WorkloadType.REPLACEMENTS ? HISTORY_COUNT / 30 : 0);
+    assertThat(result.counters().getOrDefault(IntentionChecker.NEEDLESS_CONFLICTS, 0L)).isZero();
   }
 
   @ParameterizedTest
@@ -62,6 +60,10 @@ class IntentionTest {
     "NESTING, 7744 14666 20135 27929 29222 32948 33427 3001082 3006219 3008321 3010465",
     "TABLES, 150650 5042543",
     "WORDS, 103190 103870",
+    "TRACED_WORDS, 8210589 12002469",
+    "CHARACTERS, 15000307 15009587",
+    "TRACED_CHARACTERS, 15021016",
+    "QUANTITIES, 2111 2229 3235 3735 3890",
     "WORDS, 53815 102958 108910 113535 119443 141058 143645 143752 145553"
   })
   void historiesThatOnceFailedPass(WorkloadType type, String seeds) {

@@ -77,12 +77,6 @@ class KnownTextFaultsTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void conflictOfReversedPartsListsAllItsWords() {
-    assertHistoriesPass(WorkloadType.TRACED_WORDS, 8210589, 12002469);
-  }
-
-  @Test
   void conflictListsItsWordsInADeletedParagraph() {
     assertHistoriesPass(WorkloadType.TRACED_WORDS, 8402807, 8413975);
   }
@@ -237,18 +231,6 @@ class KnownTextFaultsTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void keysBesideARangePutNoUnfinishedWordIntoASide() {
-    assertHistoriesPass(WorkloadType.CHARACTERS, 15000307, 15009587);
-  }
-
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void undoInsideAConflictInventsNoWord() {
-    assertHistoriesPass(WorkloadType.TRACED_CHARACTERS, 15021016);
-  }
-
-  @Test
   void undoOfAChoiceWithABreakInventsNoWord() {
     assertHistoriesPass(WorkloadType.TRACED_CHARACTERS, 15039396, 16016724);
   }
@@ -289,13 +271,6 @@ class KnownTextFaultsTest {
     assertHistoriesPass(WorkloadType.TRACED_CHARACTERS, 3419, 20004776);
     assertHistoriesPass(WorkloadType.TRACED_WORDS, 1744);
     assertHistoriesPass(WorkloadType.MARKS, 20010533);
-  }
-
-  /** See journal/bug-chosen-side-takes-other-unit.md. */
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void sideOfAThirdAuthorKeepsItsUnit() {
-    assertHistoriesPass(WorkloadType.QUANTITIES, 2111, 2229, 3235, 3735, 3890);
   }
 
   @Test

@@ -77,13 +77,13 @@ final class ReplacementWorkload extends Workload {
     boolean needsConflict =
         !first.equals(second)
             && (second.from() < first.to()
-                || (second.from() == first.to()
-                    && isNumber(first.words().getLast() + second.words().getFirst())));
+                || replacements.stream()
+                    .anyMatch(each -> isNumber(applyReplacements(List.of(each)))));
     if (view.conflicts.isEmpty() && !needsConflict) {
       checkEqual("clean merge", applyReplacements(replacements.stream().distinct().toList()), text);
       return;
     }
-    if (first.equals(second) || second.from() > first.to()) {
+    if (!needsConflict && (first.equals(second) || second.from() > first.to())) {
       history.addCount(IntentionChecker.NEEDLESS_CONFLICTS, view.conflicts.size());
     }
     checkEqual("conflict count", 1, view.conflicts.size());

@@ -59,7 +59,7 @@ class ColleagueTextTest {
   @CsvSource({
     "above 1 500 kg, above, below, 500, 800",
     "max. 50 bar, max, min, 50, 60",
-    "1 500.5 kg, 1, 2, kg, lb",
+    "1 500.5 kg, kg, lb, 1, 2",
     "over 1 200 500 kg, over, under, 500, 800",
     "at approx. bar, ' bar', ' 50 bar', ' bar', ' 60 bar'"
   })
@@ -95,7 +95,8 @@ class ColleagueTextTest {
     peers.getLast().replaceText("t", "now", "today");
     second.undoEdit(edit);
     mergeText();
-    assertThat(listSides(first)).containsExactlyInAnyOrder("50", "65");
+    assertThat(listSides(first))
+        .containsExactlyInAnyOrder("to 50 Nm and check it now", "to 65 Nm and check it today");
   }
 
   @Test
@@ -116,10 +117,10 @@ class ColleagueTextTest {
   @CsvSource({
     "Use 50., 7, 0, ' Then fit it.', Use 60. Then fit it.",
     "50 bolts, 0, 0, 'Fit all ', Fit all 60 bolts",
-    "to 50 Nm cold, 5, 8, ' Nm warm', to 60 Nm warm",
+    "Use 50 Nm. Keep cold, 10, 10, ' Keep warm', Use 60 Nm. Keep warm",
     "to 50 Nm cold, 3, 3, '', to 60 Nm cold",
     "to 50 Nm cold, 3, 5, 52 lbf, to 60 Nm cold",
-    "set to 50 Nm, 4, 3, 'at ', set at 60 Nm"
+    "Do it. Use 50 Nm., 3, 4, 'so. ', Do so. Use 60 Nm."
   })
   void choiceKeepsUndisputedWords(
       String text, int offset, int deleteCount, String insert, String expected) {
@@ -148,7 +149,7 @@ class ColleagueTextTest {
     first.apply(planChoice(first, "60"));
     second.apply(planChoice(second, "70"));
     mergeText();
-    assertThat(listSides(first)).containsExactlyInAnyOrder("60", "70");
+    assertThat(listSides(first)).containsExactlyInAnyOrder("to 60 Nm", "to 70 Nm");
     first.apply(planChoice(first, "70"));
     assertThat(mergeText()).isEqualTo("to 70 Nm");
     assertThat(listSides(first)).isEmpty();

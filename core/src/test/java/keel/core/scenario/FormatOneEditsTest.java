@@ -108,7 +108,8 @@ class FormatOneEditsTest {
     peer.spliceText("p", 3, 0, "D4 ");
     peer.replaceText("p", "A1 ", "");
     Peer typist = createPeer(2);
-    typist.spliceText("p", TEXT.length(), 0, " x".repeat(120));
+    typist.receiveEdits(peer.log);
+    typist.spliceText("p", typist.getText("p").length(), 0, " x".repeat(120));
     peer.receiveEdits(typist.log);
     for (String character : List.of("x", " ")) { // Prunes the tombstone of A1.
       for (int count = 0; count < 120; count++) {
@@ -126,10 +127,10 @@ class FormatOneEditsTest {
     Peer peer = createPeer(1);
     peer.spliceText("p", 15, 0, "e");
     peer.restart();
-    peer.spliceText("p", 0, 0, "Stop. ");
+    peer.spliceText("p", 0, 0, "Stop it. ");
     peer.receiveEdits(readEdits("retyped number").subList(0, 1));
 
-    assertThat(peer.getText("p")).isEqualTo("Stop. Set 10 to 345 46 now");
+    assertThat(peer.getText("p")).isEqualTo("Stop it. Set 10 to 345 46 now");
     assertThat(peer.describeConflicts()).containsExactly("concurrent_text:p");
   }
 
@@ -151,14 +152,14 @@ class FormatOneEditsTest {
   @Test
   void erasedWordOfFormatOneStaysErased() {
     List<Peer> peers = List.of(createPeer(1), createPeer(2));
-    peers.getFirst().spliceText("p", 0, 0, "First ");
+    peers.getFirst().spliceText("p", 0, 0, "Drain it. ");
     peers.getFirst().receiveEdits(readEdits("insertion"));
     Peer.synchronize(peers);
     peers.getFirst().replaceText("p", "not ", "");
-    peers.getLast().spliceText("p", 0, 0, "Stop. ");
+    peers.getLast().spliceText("p", 0, 0, "Stop it. ");
     Peer.synchronize(peers);
 
-    assertThat(peers.getLast().getText("p")).isEqualTo("Stop. First " + TEXT);
+    assertThat(peers.getLast().getText("p")).isEqualTo("Stop it. Drain it. " + TEXT);
   }
 
   @Test
@@ -357,9 +358,14 @@ class FormatOneEditsTest {
       edits.addAll(storedIndex, unselected.edits);
       Peer peer = createPeer(3);
       edits.forEach(edit -> peer.receiveEdits(List.of(edit)));
-      peer.revertEdits(selected);
+      List<String> sides = listSides(peer);
+      assertThat(sides).hasSize(3).contains(unselected.text);
 
-      assertThat(peer.getText("p")).endsWith(unselected.text.substring("Set 10".length()));
+      if (peer.document.listSkippedNodes(peer.revertEdits(selected)).isEmpty()) {
+        assertThat(peer.getText("p")).isEqualTo(unselected.text);
+      } else {
+        assertThat(listSides(peer)).isEqualTo(sides);
+      }
     }
   }
 

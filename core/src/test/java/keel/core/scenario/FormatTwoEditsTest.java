@@ -20,11 +20,11 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class FormatTwoEditsTest {
   @ParameterizedTest
   @CsvSource({
-    "1, 2, 0, Set it to 5 Pa now|20^6",
-    "1, 2, 3, Set it to 20^6 Pa now|5",
-    "Pa, kPa, 0, Set it to 5 Pa now|10^6 kPa",
-    "Pa, kPa, 3, Set it to 10^6 kPa now|5 Pa",
-    "Set, Turn, 3, Turn it to 5 Pa now"
+    "1, 2, 0, Set it to 5 Pa now|Set it to 20^6 Pa now",
+    "1, 2, 3, Set it to 20^6 Pa now|Set it to 5 Pa now",
+    "Pa, kPa, 0, Set it to 5 Pa now|Set it to 10^6 kPa now",
+    "Pa, kPa, 3, Set it to 5 Pa now|Set it to 10^6 kPa now",
+    "Set, Turn, 3, Set it to 5 Pa now|Turn it to 10^6 Pa now"
   })
   void undoRemovesNoExponentFromAConcurrentVersion(
       String target, String replacement, int clockTickCount, String expected) {
@@ -61,7 +61,8 @@ class FormatTwoEditsTest {
     peer.receiveEdits(edits);
     peer.revertEdits(edits.getLast().getId());
 
-    assertThat(listVersions(peer)).containsExactly("Set 90^5 Pa on the valve.", "77");
+    assertThat(listVersions(peer))
+        .containsExactly("Set 90^5 Pa on the valve.", "77 Pa on the pump.");
   }
 
   static List<Edit> readEdits(String name) {

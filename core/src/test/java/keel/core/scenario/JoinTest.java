@@ -62,8 +62,8 @@ class JoinTest {
   void editsAfterTwoEqualJoinsMerge() {
     Scenario.parseTree(TREE)
         .editOffline(JOIN.andThen(peer -> peer.replaceText("p", "50", "55")))
-        .editOffline(JOIN.andThen(peer -> peer.replaceText("p", "it. ", "it, ")))
-        .assertConvergesTo("P(p'Open it, Set 55 Nm. ' r'Close it.')")
+        .editOffline(JOIN.andThen(peer -> peer.replaceText("p", "it. ", "all. ")))
+        .assertConvergesTo("P(p'Open all. Set 55 Nm. ' r'Close it.')")
         .assertConflicts();
   }
 
@@ -102,7 +102,7 @@ class JoinTest {
             peers -> {
               Conflict conflict = peers.getFirst().document.listConflicts().getFirst();
               assertThat(peers.getFirst().getText("p").substring(conflict.from(), conflict.to()))
-                  .isIn("55", "60");
+                  .isIn("Set 55 Nm.", "Set 60 Nm.");
             });
   }
 

@@ -15,7 +15,7 @@ class LongParagraphTest {
 
   @Test
   void concurrentChangesOfOneNumberConflict() {
-    List<Peer> peers = createPeers(PADDING + "50 Nm " + PADDING);
+    List<Peer> peers = createPeers(PADDING + "end. Use 50 Nm. Next " + PADDING);
     peers.get(0).replaceText("p", "50", "55");
     peers.get(1).replaceText("p", "50", "60");
     Peer.synchronize(peers);
@@ -25,7 +25,7 @@ class LongParagraphTest {
             conflict ->
                 assertThat(conflict.sides())
                     .extracting(side -> side.value())
-                    .containsExactlyInAnyOrder("55", "60"));
+                    .containsExactlyInAnyOrder("Use 55 Nm.", "Use 60 Nm."));
   }
 
   @Test

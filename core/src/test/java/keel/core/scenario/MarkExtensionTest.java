@@ -15,13 +15,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 class MarkExtensionTest {
   @Test
   void resizesOfAnotherMarkKeepTheExponentOfAConcurrentCorrection() {
-    List<Peer> peers = Scenario.createPeers("R(t'To 104 Pa. N')", 2);
+    List<Peer> peers = Scenario.createPeers("R(t'To 104 Pa. No')", 2);
     Peer first = peers.getFirst();
     first.addMark("t", "4", "sup");
-    first.addMark("t", "N", "b");
+    first.addMark("t", "No", "b");
     Peer.synchronize(peers);
     first.apply(createSplice(first, 6, 0, "5", new Mark(-1, 1, "sup", Map.of())));
-    for (int length = 1; length <= 40; length++) {
+    for (int length = 2; length <= 41; length++) {
       first.apply(createSplice(first, 12 + length, 0, "o", new Mark(-length, 1, "b", Map.of())));
     }
     peers.getLast().spliceText("t", 3, 1, "2");
@@ -31,7 +31,7 @@ class MarkExtensionTest {
     }
 
     assertThat(first.getText("t")).startsWith("To 204 ");
-    assertThat(first.describeMarks("t")).containsExactly("sup:4", "b:N" + "o".repeat(40));
+    assertThat(first.describeMarks("t")).containsExactly("sup:4", "b:No" + "o".repeat(40));
   }
 
   @ParameterizedTest

@@ -6,6 +6,7 @@ import java.util.List;
 import keel.core.Conflict;
 import keel.core.Id;
 import keel.core.Operation;
+import keel.core.text.Words;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -47,13 +48,13 @@ class QuantityMergeTest {
 
   @ParameterizedTest
   @CsvSource({
-    "Set it to 50 Nm now., Nm, lbf",
-    "Set it to 1 500 kg now., 1, 2",
-    "Set it to 50 000 kg now., kg, lb",
-    "Set it to 50 ± 4 Nm now., Nm, lbf",
-    "Set it to 50 ± 4 Nm now., 4, 3",
-    "Set it to 50 1/2 in now., in, ft",
-    "Set it to max. 50 bar now., max, min"
+    "Set it up. Use 50 Nm now., Nm, lbf",
+    "Set it up. Use 1 500 kg now., 1, 2",
+    "Set it up. Use 50 000 kg now., kg, lb",
+    "Set it up. Use 50 ± 4 Nm now., Nm, lbf",
+    "Set it up. Use 50 ± 4 Nm now., 4, 3",
+    "Set it up. Use 50 1/2 in now., in, ft",
+    "Set it up. Use max. 50 bar now., max, min"
   })
   void chosenSideKeepsTheQuantityOfItsAuthor(String text, String target, String replacement) {
     String expected = text.replace("50", "55");
@@ -86,14 +87,14 @@ class QuantityMergeTest {
   }
 
   @Test
-  void sideBeforeANumberRestoresNoPartOfItsQuantity() {
-    createPeers("Apply 50 Nm now.");
+  void sideRestoresNoPartOfTheNextSentence() {
+    createPeers("Apply oil. Give 50 Nm now.");
     first.replaceText("t", "Apply", "Use");
     second.replaceText("t", "Apply", "Set");
     mergeText();
     second.replaceText("t", "Nm", "lbf");
     second.replaceText("t", "50", "37");
-    assertThat(chooseOnlyHiddenSide()).isEqualTo("Use 37 lbf now.");
+    assertThat(chooseOnlyHiddenSide()).isEqualTo("Use oil. Give 37 lbf now.");
   }
 
   @Test
@@ -117,7 +118,7 @@ class QuantityMergeTest {
   }
 
   @Test
-  void changedWordBetweenTwoConflictsUnitesNone() {
+  void twoDisputedNumbersOfASentenceAreOneConflict() {
     createConflict("Set 50 or 20 bar.");
     first.replaceText("t", "20", "21");
     second.replaceText("t", "20", "40");
@@ -127,16 +128,16 @@ class QuantityMergeTest {
     assertThat(first.document.listConflicts())
         .flatExtracting(Conflict::sides)
         .extracting(Conflict.Side::value)
-        .containsExactly("60 and", "55 or", "40", "21");
+        .containsExactly("Set 60 and 40 bar.", "Set 55 or 21 bar.");
   }
 
   @Test
   void choiceKeepsSentencesThatAreTypedBeforeThePreviousWord() {
     createConflict("Apply 50 Nm.");
     mergeText();
-    first.typeText("t", 0, "Stop. ");
-    second.typeText("t", 0, "Wait. ");
-    assertThat(chooseOnlyHiddenSide()).contains("Stop. ", "Wait. ").endsWith("Apply 55 Nm.");
+    first.typeText("t", 0, "Stop it. ");
+    second.typeText("t", 0, "Wait now. ");
+    assertThat(chooseOnlyHiddenSide()).contains("Stop it. ", "Wait now. ").endsWith("Apply 55 Nm.");
   }
 
   @Test
@@ -151,7 +152,7 @@ class QuantityMergeTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"to 50, 5, ' bar or more'", "'to 50 ', 6, bar or more", "to 50, 2, ' about'"})
+  @CsvSource({"to 50, 5, ' bar or more'", "'to 50 ', 6, bar or more", "to 50, 0, 'about '"})
   void choiceKeepsWordsThatAreTypedBesideItsRange(String text, int offset, String typed) {
     createConflict(text);
     mergeText();
@@ -229,8 +230,9 @@ class QuantityMergeTest {
     createPeers(text);
     first.replaceText("t", firstOld, firstNew);
     second.replaceText("t", secondOld, secondNew);
-    String hidden = first.getText("t");
-    String shown = second.getText("t");
+    boolean isSecondShown = Words.hasDigit(secondNew);
+    String hidden = (isSecondShown ? first : second).getText("t");
+    String shown = (isSecondShown ? second : first).getText("t");
     assertThat(mergeText()).isEqualTo(shown);
     assertThat(chooseOnlyHiddenSide()).isEqualTo(hidden);
 
@@ -244,25 +246,17 @@ class QuantityMergeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-quantity-merges-without-conflict.md",
-      withExceptions = AssertionError.class)
   void rangeAroundAWordIsNeverCombined() {
     partsOfOneNumberAreNeverCombined("10 to 20 bar", "10", "18", "20", "15");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-quantity-merges-without-conflict.md",
-      withExceptions = AssertionError.class)
   void sizeAroundAWordIsNeverCombined() {
     partsOfOneNumberAreNeverCombined("30 x 40 x 50 mm", "30", "35", "mm", "cm");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-quantity-merges-without-conflict.md",
-      withExceptions = AssertionError.class)
+  @ExpectedToFail(withExceptions = AssertionError.class)
   void toleranceAroundAWordIsNeverCombined() {
     partsOfOneNumberAreNeverCombined("5 Nm ± 1", "5", "50", "1", "10");
   }
@@ -270,7 +264,7 @@ class QuantityMergeTest {
   @ParameterizedTest
   @CsvSource({
     "Use 5 ± 1 mm., 5, 0, 9, 0",
-    "Use 1 500 kg here., 5, 0, 12, f",
+    "Use 1 500 kg here., 12, f, 5, 0",
     "Use < 50 Pa here., 5, =, 9, k"
   })
   void insertionsIntoOneQuantityConflict(
@@ -286,12 +280,12 @@ class QuantityMergeTest {
 
   @ParameterizedTest
   @CsvSource({
-    "Turn 4 bolts to 50 Nm.",
-    "Turn M4 to 50 Nm.",
-    "See 4. - 50 is next.",
-    "Do 4 and 50."
+    "Turn 4 bolts. Use 50 Nm.",
+    "Turn M4. Use 50 Nm.",
+    "Is it 4 mm? Use 50.",
+    "(Do 4 times.) Øk til 50."
   })
-  void separateNumbersMerge(String text) {
+  void numbersOfSeparateSentencesMerge(String text) {
     createPeers(text);
     first.replaceText("t", "4", "6");
     second.replaceText("t", "50", "55");
@@ -304,7 +298,7 @@ class QuantityMergeTest {
   void chosenLimitKeepsItsNumberAndUnit(
       String firstOld, String firstNew, String secondOld, String secondNew) {
     for (boolean hasSeenConflict : List.of(true, false)) {
-      createPeers("Keep it all at 50 bar now.");
+      createPeers("Keep it so. Run at 50 bar now.");
       first.replaceText("t", "at", "above");
       second.replaceText("t", "at", "below");
       first.receiveEdits(second.log);
@@ -314,14 +308,14 @@ class QuantityMergeTest {
       second.replaceText("t", secondOld, secondNew);
       assertThat(chooseOnlyHiddenSide())
           .as("hasSeenConflict=%s", hasSeenConflict)
-          .isEqualTo("Hold it all above 50 bar now.");
+          .isEqualTo("Hold it so. Run above 50 bar now.");
     }
   }
 
   @ParameterizedTest
   @CsvSource({"true", "false"})
   void chosenNumberKeepsItsUnitBeforeAnotherConflict(boolean hasSeenConflict) {
-    createConflict("Set it to 50 Nm dry.");
+    createConflict("Set it up. Use 50 Nm dry.");
     first.replaceText("t", "dry", "wet");
     second.replaceText("t", "dry", "oiled");
     first.receiveEdits(second.log);
@@ -332,7 +326,7 @@ class QuantityMergeTest {
     Conflict conflict = first.document.listConflicts().getFirst();
     assertThat(conflict.sides()).hasSize(2);
     first.apply(new Operation.Resolve(conflict.id(), 1));
-    assertThat(mergeText()).startsWith("Put it to 55 Nm ");
+    assertThat(mergeText()).isEqualTo("Put it up. Use 55 Nm wet.");
   }
 
   @Test
@@ -346,9 +340,7 @@ class QuantityMergeTest {
     assertThat(chooseOnlyHiddenSide()).isEqualTo("Set it to 60 Nm.");
   }
 
-  /** See journal/bug-two-word-unit-merges.md. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void changesOfANumberAndTheSecondWordOfItsUnitConflict() {
     createPeers("Tighten to 50 lbf ft now.");
     first.replaceText("t", "50", "55");

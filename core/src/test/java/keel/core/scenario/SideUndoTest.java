@@ -12,7 +12,6 @@ import keel.core.Id;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Undoes numbers that several authors typed at one point. In a history, {@code A+1} is A typing
@@ -65,9 +64,6 @@ class SideUndoTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "an undo shows a side whose author undid it before it was hidden",
-      withExceptions = AssertionError.class)
   void wordStaysUndoneWhenTwoOtherAuthorsUndoTheirSides() {
     assertKeepsIntent("B+1 A+2 A<B C+3 B-1 B<A B. C<A C-3 B<C B. A-2");
   }

@@ -22,6 +22,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** A conflict shows one author's whole text, and has each author's whole text as a side. */
 class TextConflictTest {
   private static final String TREE = "P(p'Set it to 50 Nm now')";
+  private static final String TWO_SENTENCES = "P(p'Set it up. Use 50 Nm.')";
 
   /** Each author replaces the first occurrence of a target, at once and key by key. */
   @ParameterizedTest
@@ -29,15 +30,15 @@ class TextConflictTest {
       delimiter = '|',
       textBlock =
           """
-          to 50 Nm          | 0       | 5        | 5     | 6          | 55    | 60
-          to 50 Nm          | 50      | 55       | 50    | 60         | 55    | 60
-          to 50 Nm          | '50 '   | '55 '    | '50 ' | '65 '      | 55 Nm | 65 Nm
-          to 50 Nm          | 50 Nm   | 55 Nm    | 50 Nm | 65 Nm      | 55 Nm | 65 Nm
-          to 50 Nm          | 50      | 65       | Nm    | lbf·ft     | 65 Nm | 50 lbf·ft
-          to 50 Nm          | 50      | 60 to 65 | 50    | 55         | 55    | 60 to 65
-          to 150 Nm         | 1       | ''       | 0     | ''         | 50    | 15
-          to 1 500 Nm       | 1       | 2        | 5     | 2          | 2 500 | 1 200
-          Set to 50.        | Set to 50. | ''    | 50    | 65         | ''    | Set to 65.
+          to 50 Nm          | 0       | 5        | 5     | 6          | to 55 Nm    | to 60 Nm
+          to 50 Nm          | 50      | 55       | 50    | 60         | to 55 Nm    | to 60 Nm
+          to 50 Nm          | '50 '   | '55 '    | '50 ' | '65 '      | to 55 Nm    | to 65 Nm
+          to 50 Nm          | 50 Nm   | 55 Nm    | 50 Nm | 65 Nm      | to 55 Nm    | to 65 Nm
+          to 50 Nm          | 50      | 65       | Nm    | lbf·ft     | to 65 Nm    | to 50 lbf·ft
+          to 50 Nm          | 50      | 60 to 65 | 50    | 55         | to 55 Nm    | to 60 to 65 Nm
+          to 150 Nm         | 1       | ''       | 0     | ''         | to 50 Nm    | to 15 Nm
+          to 1 500 Nm       | 1       | 2        | 5     | 2          | to 2 500 Nm | to 1 200 Nm
+          Set to 50.        | Set to 50. | ''    | 50    | 65         | ''          | Set to 65.
           """)
   void concurrentReplacementsGiveOneConflictOfWholeTexts(
       String base,
@@ -63,8 +64,8 @@ class TextConflictTest {
         "Use 4 12 mm bolts",
         createSplice(4, 2, "", true),
         createSplice(5, 0, " or 6", true),
-        "12",
-        "4 or 6 12");
+        "Use 12 mm bolts",
+        "Use 4 or 6 12 mm bolts");
   }
 
   @Test
@@ -74,14 +75,18 @@ class TextConflictTest {
         "to Nm",
         createSplice(3, 0, "55 ", true),
         createSplice(3, 0, "65 ", true),
-        "55 Nm",
-        "65 Nm");
+        "to 55 Nm",
+        "to 65 Nm");
   }
 
   @Test
   void additionsToANumberAndItsUnitAreAConflict() {
     assertConflict(
-        "to 5 m", createSplice(4, 0, "0", true), createSplice(6, 0, "m", true), "50 m", "5 mm");
+        "to 5 m",
+        createSplice(4, 0, "0", true),
+        createSplice(6, 0, "m", true),
+        "to 50 m",
+        "to 5 mm");
   }
 
   @Test
@@ -103,7 +108,8 @@ class TextConflictTest {
         .forEachOutcome(
             peers ->
                 assertThat(listSides(peers.getFirst()))
-                    .containsExactlyInAnyOrder("55 Nm", "60 Nm", "50 lbf"));
+                    .containsExactlyInAnyOrder(
+                        "Set it to 55 Nm now", "Set it to 60 Nm now", "Set it to 50 lbf now"));
   }
 
   @Test
@@ -115,9 +121,9 @@ class TextConflictTest {
         .forEachOutcome(
             peers -> {
               Peer peer = peers.getFirst();
-              assertThat(listSides(peer)).containsExactly("12", "120");
-              chooseSide(peer, "120");
-              assertThat(peer.renderTree()).isEqualTo("P(p'120' q' bar')");
+              assertThat(listSides(peer)).containsExactly("12\u2029 bar", "120 bar");
+              chooseSide(peer, "120 bar");
+              assertThat(peer.renderTree()).isEqualTo("P(p'120 bar')");
             });
   }
 
@@ -146,7 +152,7 @@ class TextConflictTest {
     peer.apply(new Operation.Splice(peer.getId("q"), 0, 1, "5", revision));
 
     assertThat(peer.renderTree()).isEqualTo("P(p'at 120 bar')");
-    assertThat(listSides(peer)).containsExactly("120", "12[…]5");
+    assertThat(listSides(peer)).containsExactly("at 120 bar", "at 12[…]5 bar");
   }
 
   @Test
@@ -182,20 +188,20 @@ class TextConflictTest {
   }
 
   @Test
-  void choiceHoldsAgainstAConcurrentEditOfAnotherWord() {
+  void choiceHoldsAgainstAConcurrentEditOfAnotherSentence() {
     for (String value : List.of("55", "60")) {
-      List<Peer> peers = createConflict();
-      chooseSide(peers.getFirst(), value);
+      List<Peer> peers = createConflict(TWO_SENTENCES);
+      chooseSide(peers.getFirst(), "Use " + value + " Nm.");
       peers.getLast().replaceText("p", "Set", "Turn");
       Peer.synchronize(peers);
-      assertThat(peers.getLast().getText("p")).isEqualTo("Turn it to " + value + " Nm now");
+      assertThat(peers.getLast().getText("p")).isEqualTo("Turn it up. Use " + value + " Nm.");
       assertThat(peers.getLast().describeConflicts()).isEmpty();
     }
   }
 
   @Test
-  void conflictKeepsItsIdAndAuthorsWhenAnotherWordChanges() {
-    List<Peer> peers = createConflict();
+  void conflictKeepsItsIdAndAuthorsWhenAnotherSentenceChanges() {
+    List<Peer> peers = createConflict(TWO_SENTENCES);
     Peer peer = peers.getLast();
     Conflict before = getOnlyConflict(peer);
     assertThat(before.sides())
@@ -214,7 +220,8 @@ class TextConflictTest {
     peers.getLast().replaceText("p", "Set", "Put");
     peers.getFirst().typeText("p", 11, "0 to 65");
     Peer.synchronize(peers);
-    assertThat(listSides(peers.getFirst())).containsExactlyInAnyOrder("55", "60 to 65");
+    assertThat(listSides(peers.getFirst()))
+        .containsExactlyInAnyOrder("Put it to 55 Nm now", "Set it to 60 to 65 Nm now");
   }
 
   @Test
@@ -302,7 +309,7 @@ class TextConflictTest {
             peer.spliceText("p", count % 9, 1, "");
           }
         };
-    assertConflict("to 150 Nm", typist, createSplice(5, 1, "5", true), "50", "155");
+    assertConflict("to 150 Nm", typist, createSplice(5, 1, "5", true), "to 50 Nm", "to 155 Nm");
   }
 
   @Test
@@ -385,7 +392,11 @@ class TextConflictTest {
 
   /** Returns three synchronized peers, of which the first wrote 55 and the second, later, 60. */
   private static List<Peer> createConflict() {
-    List<Peer> peers = Scenario.createPeers(TREE, 3);
+    return createConflict(TREE);
+  }
+
+  private static List<Peer> createConflict(String tree) {
+    List<Peer> peers = Scenario.createPeers(tree, 3);
     peers.get(0).replaceText("p", "0", "5");
     peers.get(1).replaceText("p", "5", "6");
     Peer.synchronize(peers);

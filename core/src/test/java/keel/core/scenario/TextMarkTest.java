@@ -94,9 +94,9 @@ class TextMarkTest {
     insertMarked(first, 6, "2x", 10, "");
     second.replaceText("t", "1", "2");
     second.receiveEdits(first.log);
-    second.spliceText("t", 0, 0, "The ");
+    second.spliceText("t", 0, 0, "Do it. ");
     first.typeText("t", 6, "11.");
-    assertThat(mergeText()).isEqualTo("The Limit 11.2x10^6 Pa");
+    assertThat(mergeText()).isEqualTo("Do it. Limit 11.2x10^6 Pa");
   }
 
   @Test
@@ -359,7 +359,7 @@ class TextMarkTest {
                 assertThat(peers.getFirst().document.listConflicts())
                     .flatExtracting(Conflict::sides)
                     .extracting(Conflict.Side::value)
-                    .containsExactly("888 bolts", "105 bolts", "40 Nm", "30 Nm"));
+                    .containsExactly("888 bolts 40 Nm", "105 bolts 30 Nm"));
   }
 
   @Test

@@ -32,11 +32,11 @@ class TextMergeTest {
               Conflict conflict = peer.document.listConflicts().getFirst();
               assertThat(conflict.sides())
                   .extracting(Conflict.Side::value)
-                  .containsExactlyInAnyOrder("55", "60");
+                  .containsExactlyInAnyOrder("Tighten to 55 Nm now", "Tighten to 60 Nm now");
               assertThat(peer.getText("p").substring(conflict.from(), conflict.to()))
                   .isEqualTo(conflict.sides().getFirst().value());
-              peer.typeText("p", conflict.to() + 1, "or so ");
-              peer.typeText("p", conflict.from() - 1, " about");
+              peer.typeText("p", conflict.to(), " or so");
+              peer.typeText("p", conflict.from(), "Then ");
               assertThat(peer.describeConflicts())
                   .as("after typing beside it")
                   .containsExactly("concurrent_text:p");
@@ -104,16 +104,18 @@ class TextMergeTest {
     Conflict conflict = peer.document.listConflicts().getFirst();
     assertThat(conflict.sides())
         .extracting(Conflict.Side::value)
-        .containsExactlyInAnyOrder(chosen, other);
-    peer.spliceText("p", conflict.from(), conflict.to() - conflict.from(), chosen);
+        .containsExactlyInAnyOrder("at " + chosen + " Pa", "at " + other + " Pa");
+    peer.spliceText("p", conflict.from(), conflict.to() - conflict.from(), "at " + chosen + " Pa");
     assertThat(peer.getText("p")).isEqualTo("at " + chosen + " Pa");
     assertThat(peer.describeConflicts()).isEmpty();
   }
 
   @Test
   void changesToDifferentWordsAreNoConflict() {
-    race(peer -> peer.replaceText("p", "50", "55"), peer -> peer.replaceText("p", "now", "later"))
-        .assertConvergesTo("P(p'Tighten to 55 Nm later')")
+    Scenario.parseTree("P(p'Tighten the bolt now')")
+        .editOffline(peer -> peer.replaceText("p", "bolt", "nut"))
+        .editOffline(peer -> peer.replaceText("p", "now", "later"))
+        .assertConvergesTo("P(p'Tighten the nut later')")
         .assertConflicts();
   }
 
@@ -152,12 +154,13 @@ class TextMergeTest {
 
   @Test
   void wordConflictFollowsSplit() {
-    race(
+    Scenario.parseTree("P(p'Tighten it. Use 50 Nm.')")
+        .editOffline(
             peer -> {
-              peer.splitText("p", "to", "q");
+              peer.splitText("p", "Use", "q");
               peer.replaceText("q", "50", "55");
-            },
-            peer -> peer.replaceText("p", "50", "60"))
+            })
+        .editOffline(peer -> peer.replaceText("p", "50", "60"))
         .assertConflicts("concurrent_text:q");
   }
 
@@ -224,18 +227,18 @@ class TextMergeTest {
 
   @Test
   void editsAreTransformedFromTheirRevision() {
-    List<Peer> peers = Scenario.createPeers(TREE, 2);
+    List<Peer> peers = Scenario.createPeers("P(p'Tighten it. Use 50 Nm now')", 2);
     Peer peer = peers.getFirst();
     Id node = peer.getId("p");
     String revision = peer.getRevision("p");
-    peers.getLast().replaceText("p", "Tighten", "Torque the bolt");
-    peers.getLast().splitText("p", "50", "q");
+    peers.getLast().replaceText("p", "Tighten it", "Torque the bolt");
+    peers.getLast().splitText("p", "Use", "q");
     Peer.synchronize(peers);
     peer.apply(
-        new Operation.Splice(node, 11, 2, "55", revision),
-        new Operation.AddMark(node, new Mark(14, 16, "unit", Map.of()), revision),
-        new Operation.SplitText(node, 17, revision));
-    assertThat(peer.renderTree()).isEqualTo("P(p'Torque the bolt to ' q'55 Nm ' _'now')");
+        new Operation.Splice(node, 16, 2, "55", revision),
+        new Operation.AddMark(node, new Mark(19, 21, "unit", Map.of()), revision),
+        new Operation.SplitText(node, 22, revision));
+    assertThat(peer.renderTree()).isEqualTo("P(p'Torque the bolt. ' q'Use 55 Nm ' _'now')");
     assertThat(peer.describeMarks("q")).containsExactly("unit:Nm");
   }
 
@@ -262,7 +265,7 @@ class TextMergeTest {
     assertThat(peer.describeConflicts()).containsExactly("concurrent_text:p");
     assertThat(peer.document.listConflicts().getFirst().sides())
         .extracting(Conflict.Side::value)
-        .containsExactlyInAnyOrder("55", "60");
+        .containsExactlyInAnyOrder("Tighten to 55 Nm now", "Tighten to 60 Nm now");
   }
 
   @Test
@@ -306,7 +309,8 @@ class TextMergeTest {
               Peer.synchronize(peers);
               assertThat(peer.document.listConflicts().getFirst().sides())
                   .extracting(Conflict.Side::value)
-                  .containsExactlyInAnyOrder(shown + "0", "1" + shown);
+                  .containsExactlyInAnyOrder(
+                      "Tighten to " + shown + "0 Nm now", "Tighten to 1" + shown + " Nm now");
             });
   }
 }

@@ -14,7 +14,7 @@ class TextPruningTest {
 
   @Test
   void sideWhoseBaseWasPrunedIsFlaggedAndNeverShown() {
-    List<Peer> peers = createPeers("Set it to 150 Nm and then wait");
+    List<Peer> peers = createPeers("Set it to 150 Nm. Then wait");
     Peer pruner = peers.getFirst();
     pruner.replaceText("p", "1", "");
     pruneTombstones(pruner);
@@ -25,8 +25,8 @@ class TextPruningTest {
     peers.getLast().replaceText("p", "wait", "stop");
     Peer.synchronize(peers);
 
-    assertThat(pruner.getText("p")).isEqualTo("Set it to 50 Nm and then stop");
-    assertThat(listSides(pruner)).containsExactly("50", "[…]55");
+    assertThat(pruner.getText("p")).isEqualTo("Set it to 50 Nm. Then stop");
+    assertThat(listSides(pruner)).containsExactly("Set it to 50 Nm.", "[…] it to […]55 Nm.");
   }
 
   @Test
@@ -38,7 +38,7 @@ class TextPruningTest {
     Id edit = pruner.spliceText("p", 11, 0, "9");
     peers.getLast().replaceText("p", "0", "5");
     Peer.synchronize(peers);
-    assertThat(listSides(pruner)).containsExactly("590", "[…]55");
+    assertThat(listSides(pruner)).containsExactly("Set it to 590 Nm", "[…] it to […]55 Nm");
 
     pruner.undoEdit(edit);
 
@@ -54,12 +54,12 @@ class TextPruningTest {
     peers.getLast().replaceText("p", "0", "5");
     Peer.synchronize(peers);
 
-    assertThat(listSides(peers.getFirst())).containsExactly("50", "155");
+    assertThat(listSides(peers.getFirst())).containsExactly("Set it to 50 Nm", "Set it to 155 Nm");
   }
 
   @Test
   void numberOfWhichNoVersionIsKnownIsNotShown() {
-    List<Peer> peers = createPeers("Set it to 150 Nm and then wait");
+    List<Peer> peers = createPeers("Set it to 150 Nm. Then wait");
     peers.getLast().replaceText("p", "0", "0"); // Each author prunes their own typing first.
     Peer.synchronize(peers);
     peers.getFirst().replaceText("p", "1", "");
@@ -68,7 +68,7 @@ class TextPruningTest {
     pruneTombstones(peers.getLast(), "wait");
     Peer.synchronize(peers);
 
-    assertThat(peers.getFirst().getText("p")).isEqualTo("Set it to  Nm and then wait");
+    assertThat(peers.getFirst().getText("p")).isEqualTo("Set it to  Nm. Then wait");
     assertThat(listSides(peers.getFirst())).containsExactlyInAnyOrder("", "5[…]", "[…]5");
   }
 
@@ -77,7 +77,7 @@ class TextPruningTest {
       value = "both sides need characters whose tombstones are pruned",
       withExceptions = AssertionError.class)
   void numberThatTwoPruningAuthorsChangedShowsOneOfTheirVersions() {
-    List<Peer> peers = createPeers("Set it to 150 Nm and then wait");
+    List<Peer> peers = createPeers("Set it to 150 Nm. Then wait");
     peers.getLast().replaceText("p", "0", "0");
     Peer.synchronize(peers);
     peers.getFirst().replaceText("p", "1", "");
@@ -163,7 +163,7 @@ class TextPruningTest {
 
     peers.getLast().spliceText("p", 3, 0, "-");
     Peer.synchronize(peers);
-    assertThat(listSides(eraser)).containsExactlyInAnyOrder("1", "-123");
+    assertThat(listSides(eraser)).containsExactlyInAnyOrder("at 1", "at -123");
   }
 
   /** The first peer types {@code text}, as initial text keeps its tombstones for longer. */

@@ -124,9 +124,9 @@ class UndoneTypingTest {
     colleague.undoEdit(hiddenEdit);
     author.undoEdit(shownEdit);
     assertMerge("Set 50 Nm", 0);
-    author.spliceText("t", 0, 0, "Then do ");
+    author.spliceText("t", 0, 0, "Then do it. ");
     colleague.spliceText("t", 9, 0, " dry");
-    assertMerge("Then do Set 50 Nm dry", 0);
+    assertMerge("Then do it. Set 50 Nm dry", 0);
   }
 
   @Test
@@ -143,7 +143,7 @@ class UndoneTypingTest {
     assertMerge("Set 75 Nm", 1);
     assertThat(author.document.listConflicts().getFirst().sides())
         .extracting(Conflict.Side::value)
-        .containsExactly("75", "6");
+        .containsExactly("Set 75 Nm", "Set 6 Nm");
   }
 
   @Test
@@ -205,14 +205,18 @@ class UndoneTypingTest {
   }
 
   @Test
-  void redoOfAHiddenSideIsSkippedAfterItsRangeHasGrown() {
+  void redoOfAHiddenSideListsItWithItsOwnUnit() {
     Id hiddenEdit = colleague.replaceText("t", "50", "60");
     author.replaceText("t", "50", "75");
     Peer.synchronize(peers);
     Id undo = colleague.undoEdit(hiddenEdit);
     author.replaceText("t", "75 Nm", "44 lbf");
     Peer.synchronize(peers);
-    assertThat(colleague.document.listSkippedNodes(colleague.undoEdit(undo))).hasSize(1);
+    assertThat(colleague.document.listSkippedNodes(colleague.undoEdit(undo))).isEmpty();
+    assertMerge("Set 44 lbf", 1);
+    assertThat(author.document.listConflicts().getFirst().sides())
+        .extracting(Conflict.Side::value)
+        .containsExactly("Set 44 lbf", "Set 60 Nm");
   }
 
   private Id typeKey(int offset, int deleteCount, String key) {

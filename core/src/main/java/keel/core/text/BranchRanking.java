@@ -1,0 +1,82 @@
+package keel.core.text;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/** Decides which of the {@code branches} of {@code hunk}, given from the latest on, is shown. */
+record BranchRanking(List<Cell> hunk, List<Branch> branches) {
+  /** What a version changed. A later spelling correction must not hide a corrected torque. */
+  private enum ChangeKind {
+    NUMBER,
+    WORD_AFTER_NUMBER,
+    OTHER
+  }
+
+  /**
+   * @param breakCount the paragraph breaks by which it differs from the tree
+   */
+  private record Rank(
+      Branch branch, boolean hasGap, boolean isCut, long breakCount, ChangeKind change) {}
+
+  /** Returns the branches with the shown one first. */
+  List<Branch> sortBranches() {
+    if (branches.size() == 1) {
+      return branches;
+    }
+    boolean hasDigit = hunk.stream().anyMatch(cell -> Words.hasDigit(cell.render()));
+    return branches.stream()
+        .map(
+            branch ->
+                new Rank(
+                    branch,
+                    HunkMerger.hasGap(hunk, branch),
+                    !Cell.isIntact(hunk, branch),
+                    countDifferentBreaks(branch),
+                    hasDigit ? classifyChange(branch) : ChangeKind.OTHER))
+        .sorted(
+            Comparator.comparing(Rank::hasGap)
+                .thenComparing(Rank::isCut)
+                .thenComparing(Rank::change)
+                .thenComparingLong(Rank::breakCount))
+        .map(Rank::branch)
+        .toList();
+  }
+
+  private long countDifferentBreaks(Branch branch) {
+    return hunk.stream()
+        .filter(cell -> cell.kind == Cell.Kind.BREAK && cell.isIn(branch) != cell.isStored)
+        .count();
+  }
+
+  /** Compares {@code branch} with the base that it shares with the latest other branch. */
+  private ChangeKind classifyChange(Branch branch) {
+    Branch other = branches.get(branches.getFirst().head() == branch.head() ? 1 : 0);
+    List<String> words = listWords(cell -> cell.isIn(branch));
+    List<String> baseWords = listWords(cell -> cell.isInBase(branch, other));
+    if (listNumbers(words, 1).isEmpty()) {
+      return ChangeKind.OTHER;
+    }
+    if (!listNumbers(words, 1).equals(listNumbers(baseWords, 1))) {
+      return ChangeKind.NUMBER;
+    }
+    return listNumbers(words, 2).equals(listNumbers(baseWords, 2))
+        ? ChangeKind.OTHER
+        : ChangeKind.WORD_AFTER_NUMBER;
+  }
+
+  private List<String> listWords(Predicate<Cell> isPresent) {
+    StringBuilder text = new StringBuilder();
+    hunk.stream().filter(isPresent).forEach(cell -> text.append(cell.render()));
+    return Words.split(text.toString());
+  }
+
+  /** Returns up to {@code wordCount} of {@code words} from each number on. */
+  private static List<List<String>> listNumbers(List<String> words, int wordCount) {
+    return IntStream.range(0, words.size())
+        .filter(index -> Words.hasDigit(words.get(index)))
+        .mapToObj(index -> words.subList(index, Math.min(words.size(), index + wordCount)))
+        .toList();
+  }
+}

@@ -1,0 +1,100 @@
+package keel.core.text;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import keel.core.state.PackedIds;
+import keel.core.state.SiteTable;
+
+/** Recognizes authors who type at one point at the same time, and so see each other's text. */
+final class LiveTyping {
+  /** Authors whose latest edits are at most this far apart are typing at the same time. */
+  private static final long MAX_LIVE_DISTANCE_MICROS = 10_000_000;
+
+  private LiveTyping() {}
+
+  static boolean areLive(List<Branch> branches) {
+    LongSummaryStatistics times =
+        branches.stream().mapToLong(Branch::timestamp).summaryStatistics();
+    return times.getMax() - times.getMin() <= MAX_LIVE_DISTANCE_MICROS;
+  }
+
+  /**
+   * Returns whether {@code branches} are live, only inserted into {@code sentence} or backspaced
+   * their own latest characters, and have no older text between their changes.
+   */
+  static boolean isAtOnePoint(List<Cell> sentence, List<Branch> branches) {
+    if (!areLive(branches)) {
+      return false;
+    }
+    List<Cell> text =
+        sentence.stream()
+            .filter(cell -> cell.text.length() > 0 && cell.countHolders(branches) > 0)
+            .toList();
+    List<Cell> changed =
+        streamWords(text).filter(cell -> cell.countHolders(branches) < branches.size()).toList();
+    Map<Integer, Long> latestIds = findLatestIds(text);
+    return !changed.isEmpty()
+        && streamWords(sentence).allMatch(cell -> isAtMostBackspaced(cell, latestIds))
+        && !hasOlderTextBetween(text, changed);
+  }
+
+  /** Returns false if an author removed {@code cell}, unless it is the last that they typed. */
+  private static boolean isAtMostBackspaced(Cell cell, Map<Integer, Long> latestIds) {
+    List<Change> changes = cell.listChanges().stream().filter(Change::isAuthored).toList();
+    int site = cell.getSiteIndex();
+    return !cell.isRemovedOrRestored()
+        || changes.isEmpty()
+        || (changes.stream().allMatch(change -> PackedIds.getSiteIndex(change.id()) == site)
+            && !isTypedBefore(cell, latestIds));
+  }
+
+  /**
+   * Text is older if it is initial, if it belongs to a text around the {@code changed} cells that
+   * another site typed, or if its site has since typed at another point of {@code text}.
+   */
+  private static boolean hasOlderTextBetween(List<Cell> text, List<Cell> changed) {
+    int from = text.indexOf(changed.getFirst());
+    int to = text.indexOf(changed.getLast()) + 1;
+    List<Cell> between = text.subList(from, to);
+    List<Cell> after = text.subList(to, text.size());
+    Set<Integer> typists = findLatestIds(changed).keySet();
+    Set<Integer> olderSites =
+        Stream.concat(streamWords(text.subList(0, from)), streamWords(after))
+            .map(Cell::getSiteIndex)
+            .filter(site -> !typists.contains(site))
+            .collect(Collectors.toSet());
+    Map<Integer, Long> latestIds = findLatestIds(after);
+    for (Cell cell : between) {
+      int site = cell.getSiteIndex();
+      if (site == SiteTable.INITIAL_SITE || olderSites.contains(site)) {
+        return true;
+      }
+      if (cell.kind == Cell.Kind.WORD) {
+        if (isTypedBefore(cell, latestIds)) {
+          return true;
+        }
+        latestIds.put(site, cell.getLastId());
+      }
+    }
+    return false;
+  }
+
+  private static boolean isTypedBefore(Cell cell, Map<Integer, Long> idsBySite) {
+    return cell.getLastId() < idsBySite.getOrDefault(cell.getSiteIndex(), Long.MIN_VALUE);
+  }
+
+  /** Returns the id of each site's latest word character in {@code cells}. */
+  private static Map<Integer, Long> findLatestIds(List<Cell> cells) {
+    return streamWords(cells)
+        .collect(Collectors.toMap(Cell::getSiteIndex, Cell::getLastId, Math::max, HashMap::new));
+  }
+
+  private static Stream<Cell> streamWords(List<Cell> cells) {
+    return cells.stream().filter(cell -> cell.kind == Cell.Kind.WORD);
+  }
+}
