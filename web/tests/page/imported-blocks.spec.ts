@@ -341,6 +341,6 @@ test("swapping the first two items of a reused range keeps both in the reuse", a
   await section.selectText("|Stop");
   await pressKeys(section.page, "Alt+ArrowDown");
   await expectPrinted(section, "1. Vent 2. Stop 3. Open Reuse");
-  test.fail(true, "the range starts at the moved item");
+
   await expectPrinted(section, "Reuse 1. Vent 2. Stop 3. Open");
 });

@@ -3,6 +3,8 @@ import { join } from "node:path";
 import type { Page } from "@playwright/test";
 import { DEMO_MANUAL, expect, waitForConvergence } from "../support/fixtures";
 import { downloadExport, issueRelease, openExportDialog } from "../support/publish";
+import { storeDiagram } from "../support/pictures";
+import { openPanel } from "../support/shell";
 import { test } from "./open-section";
 import { createParagraph, createTable } from "./support";
 
@@ -97,4 +99,37 @@ test("a DITA map downloads as its separate files", async ({ startPeers, openEdit
   const archive = await readFile(await (await downloadExport(dialog)).path(), "latin1");
   expect(archive).toMatch(/^PK[^]*tug\.ditamap/);
   expect(archive).toContain("restart.dita");
+});
+
+test("a procedure is not offered as JSON Lines, which would lack its warning", async ({
+  startPeers,
+  openEditor,
+}) => {
+  const [peer] = await startPeers(DEMO_MANUAL, 1);
+  const page = await openEditor(peer, "Ada", await peer.findNodeId("Replace an injector"));
+  const dialog = await openExportDialog(page, {
+    Content: "The whole manual",
+    Output: "Exact data (JSON Lines)",
+  });
+  await dialog
+    .getByRole("combobox", { name: "Content" })
+    .selectOption({ label: "Procedure 5.2-1 Replace an injector" });
+  await expect(dialog.getByRole("option", { name: "JSON Lines" })).toHaveCount(0);
+  await expect(dialog.getByRole("button", { name: "Print" })).toBeVisible();
+});
+
+test("an open release shows a picture once that has arrived", async ({ openSection }) => {
+  const { page, peer } = await openSection(createParagraph("Pump"));
+  const node = { type: "image", attributes: { blob: await storeDiagram(peer, 200) } };
+  await peer.submitEdit("Ada", { op: "insert", parent: await peer.findNodeId("Pump"), node });
+  await issueRelease(peer, "Revision B", "Ada");
+  await page.route("**/sections/**", async (route) => {
+    const reply = (await (await route.fetch()).json()) as { html: string };
+    await route.fulfill({ json: { ...reply, html: reply.html.replace(/ src="[^"]*"/, "") } });
+  });
+  await (await openPanel(page, "Releases")).getByRole("button", { name: "Read" }).click();
+  const image = page.locator("#viewer-sheet img");
+  await expect(image).not.toHaveAttribute("src");
+  await page.unrouteAll({ behavior: "wait" });
+  await expect(image).toHaveAttribute("src");
 });

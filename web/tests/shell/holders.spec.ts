@@ -1,6 +1,7 @@
 import type { Device } from "../../src/api/types";
 import { expect, test, waitForConvergence } from "../support/fixtures";
 import { runKeel } from "../support/peer";
+import { issueRelease } from "../support/publish";
 import { openPanel, SMALL_MANUAL } from "../support/shell";
 
 test("an offline computer is no holder until it returns, and a revoked one is not counted", async ({
@@ -40,4 +41,16 @@ test("an offline computer is no holder until it returns, and a revoked one is no
   await openPanel(page, "People");
   await expect(computers).toContainText("1 other computer");
   await expect(computers).not.toContainText(name);
+});
+
+test("the issuer of a release holds it, although it left before its receipt", async ({
+  startPeers,
+}) => {
+  const [office, laptop] = await startPeers(SMALL_MANUAL);
+  const { id } = await issueRelease(laptop, "Revision B", "Ada");
+  await waitForConvergence(office, laptop);
+  await laptop.api.setOnline(false);
+  await expect
+    .poll(() => office.api.requestJson("GET", `/edits/${id}/holders`))
+    .toMatchObject({ devices: [{ holds: true }, { holds: true }] });
 });

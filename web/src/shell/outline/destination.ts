@@ -1,7 +1,11 @@
-/** Finds the stored parent for a row that is moved to the end of another. */
-import type { ApiClient } from "../../api/client";
+/** Finds the stored parent for a row that is moved, restored or added to the end of another. */
+import { ApiError, type ApiClient } from "../../api/client";
 import type { NodeId, NodeSummary } from "../../api/types";
 import { SECTION_PARENT_TYPES } from "../../page/commands/block-commands";
+import { formatTitle } from "../wording";
+
+/** A new node has no `id`. */
+type PlacedNode = Pick<NodeSummary, "type" | "isSection"> & { id?: NodeId };
 
 /** Any other section is a topic, a module or an entry of a map, which no body can hold. */
 const BODY_SECTION_TYPES = new Set(["section", "levelledPara"]);
@@ -11,13 +15,21 @@ const MAX_TRAILING_COUNT = 100;
 
 /**
  * Returns the body of the DITA topic or S1000D module that `target` stands for, if `row` can be its
- * last child and no row of `target` follows that body. Otherwise returns the id of `target`.
+ * last child and no row of `target` follows that body. Otherwise returns the id of `target`,
+ * or throws if that is a module, which admits nothing beside its body.
  */
 export async function findDestination(
   api: ApiClient,
-  row: NodeSummary,
+  row: PlacedNode,
   target: NodeSummary,
 ): Promise<NodeId> {
+  const parent = await findBody(api, row, target);
+  if (target.type !== "dmodule" || parent !== target.id) return parent;
+  const message = `Nothing was changed: the data module “${formatTitle(target)}” has no description that could hold this.`;
+  throw new ApiError(400, "bad_request", message);
+}
+
+async function findBody(api: ApiClient, row: PlacedNode, target: NodeSummary): Promise<NodeId> {
   if (row.isSection && !BODY_SECTION_TYPES.has(row.type)) return target.id;
   const isWrapper = ({ id, type }: NodeSummary) =>
     id === target.labelNode || type === "content" || SECTION_PARENT_TYPES.has(type);

@@ -23,6 +23,7 @@ const SUBSECTION_TYPES = new Map([
   ["sect2", "sect3"],
   ["sect3", "sect4"],
   ["sect4", "sect5"],
+  ["dmodule", "levelledPara"],
   ["levelledPara", "levelledPara"],
 ]);
 
@@ -69,6 +70,11 @@ export class OutlineEditor {
     const { workspace } = this.model;
     const row = this.unsavedSection?.selectedId === selected.id ? this.unsavedSection : selected;
     const isInside = isSubsection || row.parent === null;
+    if (!isInside && row.type === "dmodule") {
+      const message =
+        "Nothing was changed: a new data module needs a code and a status. Import it, or add a subsection.";
+      throw new ApiError(400, "bad_request", message);
+    }
     if (!isInside && !this.model.isBlocked) {
       await workspace.api.getNode(row.parent!).then(
         (parent) => requireChild(parent, selected),
@@ -79,7 +85,12 @@ export class OutlineEditor {
     }
     const type = isInside ? (SUBSECTION_TYPES.get(row.type) ?? "section") : row.type;
     const node = { type, label: NEW_SECTION_LABEL, children: [{ type: "para" }] };
-    const parent = isInside ? row.id : row.parent!;
+    let parent = isInside ? row.id : row.parent!;
+    if (row.type === "dmodule") {
+      parent = await retryUntilAnswered(() =>
+        findDestination(workspace.api, { type, isSection: true }, selected),
+      );
+    }
     const { id, saved } = workspace.page!.insertNode(parent, isInside ? undefined : row.id, node);
     this.unsavedSection = { id, parent, type, selectedId: selected.id };
     onQueued(id);

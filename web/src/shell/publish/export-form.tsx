@@ -11,15 +11,19 @@ import type { StateView } from "./viewer-route";
 
 const REVOCATION_DELAY_MILLIS = 60_000;
 
-/** One XML file of a DITA map or an S1000D publication is valid in no schema, so it is not offered. */
-function listOutputs(isMultiFile: boolean): [value: string, label: string][] {
+/**
+ * One XML file of a DITA map or an S1000D publication is valid in no schema, so it is not offered.
+ * Nor is JSON Lines for a part of a section, since it would lack the warnings before that part.
+ */
+function listOutputs(isMultiFile: boolean, isSection: boolean): [value: string, label: string][] {
+  const exact: [string, string][] = isSection ? [["jsonl", "Exact data (JSON Lines)"]] : [];
   const singleFile: [string, string][] = isMultiFile ? [] : [["xml", "XML document"]];
   return [
     ["print", "Printer or PDF"],
     ["html", "Web page (HTML)"],
     ...singleFile,
     ["zip", "XML files with pictures (zip)"],
-    ["jsonl", "Exact data (JSON Lines)"],
+    ...exact,
   ];
 }
 
@@ -40,7 +44,7 @@ export function ExportForm(props: { workspace: Workspace; view: StateView; onDon
   const { workspace } = props;
   const [view, setView] = useState(props.view);
   const [chosenNode, setChosenNode] = useState<NodeId | null>(null);
-  const [output, setOutput] = useState("print");
+  const [chosenOutput, setOutput] = useState("print");
   const [progress, setProgress] = useState<{ isBusy?: boolean; error?: string }>({});
   const [controller] = useState(() => new AbortController());
   useEffect(() => () => controller.abort(), []);
@@ -49,6 +53,8 @@ export function ExportForm(props: { workspace: Workspace; view: StateView; onDon
   const scopes = result.value ? listScopes(result.value) : [];
   const scope =
     scopes.find(({ id }) => id === (chosenNode ?? view.node)) ?? result.value?.section ?? null;
+  const outputs = listOutputs(result.value?.isMultiFile ?? false, scope?.isSection ?? true);
+  const output = outputs.some(([value]) => value === chosenOutput) ? chosenOutput : "print";
   const format = output === "print" ? "html" : output;
 
   async function exportScope(node: NodeSummary) {
@@ -111,7 +117,7 @@ export function ExportForm(props: { workspace: Workspace; view: StateView; onDon
             value={output}
             onChange={({ currentTarget }) => setOutput(currentTarget.value)}
           >
-            {listOutputs(result.value?.isMultiFile ?? false).map(([value, label]) => (
+            {outputs.map(([value, label]) => (
               <option key={value} value={value}>
                 {label}
               </option>

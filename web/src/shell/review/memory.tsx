@@ -1,6 +1,7 @@
 import { useState } from "preact/hooks";
 import type { ItemPage, MemoryItem, Operation } from "../../api/types";
 import { flattenScripts } from "../../page/clipboard/scripts";
+import { findDestination } from "../outline/destination";
 import { useQuery } from "../use-query";
 import { describeType, formatCount, formatOrigin, formatTitle } from "../wording";
 import type { Workspace } from "../workspace";
@@ -38,7 +39,9 @@ function MemoryCard(props: { workspace: Workspace; item: MemoryItem; shownTitle:
   async function restoreElsewhere() {
     const target = await workspace.feedback.pickNode(`Restore “${title}” into`, true);
     if (target && (await workspace.confirmDestination(target.id))) {
-      await restoreNode({ op: "move", node, parent: target.id });
+      const [restored] = await workspace.api.getLocations([node]);
+      const parent = await findDestination(workspace.api, restored!, target);
+      await restoreNode({ op: "move", node, parent });
     }
   }
 

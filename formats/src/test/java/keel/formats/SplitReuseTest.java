@@ -11,12 +11,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import keel.core.Id;
+import keel.core.NodeView;
 import keel.core.Operation;
 import keel.core.Position;
 import keel.core.document.Document;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A DITA content reference shows all of a text that was split. */
@@ -91,5 +93,26 @@ class SplitReuseTest {
     applyEdit(document, new Operation.Move(listIds(document, "p").get(2), parent, Position.FIRST));
 
     assertThat(printText(document)).endsWith("Reuse Stop. Lock.");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,Vent 2. Stop 3. Open", "false,Stop 2. Open 3. Vent"})
+  void itemThatPassesAnEndOfItsRangeStaysReused(boolean movesFirst, String expected)
+      throws IOException {
+    Document document =
+        SourceFixture.importSources(
+            directory,
+            "a.dita",
+            SourceFixture.formatTopic(
+                "a",
+                "<ol><li id='s'>Stop</li><li>Vent</li><li id='o'>Open</li></ol><p>Reuse</p><ol><li conref='#a/s' conrefend='#a/o'/></ol>"));
+    NodeView item = XmlFixture.findNode(document, "Vent");
+    XmlFixture.applyEdit(
+        document,
+        new Operation.Move(item.id(), item.parent(), movesFirst ? Position.FIRST : Position.LAST));
+    assertThat(SourceFixture.printText(document)).endsWith("Reuse 1. " + expected);
+    assertThat(
+            SourceFixture.printText(SourceFixture.reimportArchive(document, directory, "a.dita")))
+        .endsWith("Reuse 1. " + expected);
   }
 }

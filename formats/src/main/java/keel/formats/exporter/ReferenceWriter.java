@@ -8,6 +8,7 @@ import keel.core.NodeState;
 import keel.core.NodeView;
 import keel.formats.presentation.ManualTree;
 import keel.formats.presentation.Markup;
+import keel.formats.presentation.ReusedRanges;
 import keel.formats.presentation.SourceScope;
 import keel.formats.presentation.Targets;
 import keel.formats.xml.DitaReferences;
@@ -156,6 +157,10 @@ final class ReferenceWriter {
     }
     if (reused != null && tree.listParts(reused).size() > 1) {
       return false; // The id names only the first part.
+    }
+    String endUri = source.attributes().get("conrefend");
+    if (reused != null && endUri != null && ReusedRanges.exceedsEnds(tree, reused.node(), endUri)) {
+      return false;
     }
     for (String name : List.of("keys", "keyref", "conkeyref")) {
       List<String> keys = Whitespace.splitWords(source.attributes().getOrDefault(name, ""));

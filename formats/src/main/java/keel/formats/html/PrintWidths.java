@@ -70,7 +70,7 @@ final class PrintWidths {
     for (int index = 0; index < text.length(); index++) {
       char character = text.charAt(index);
       boolean isBreak = character <= ' ' || character >= '\u2E80'; // CJK text wraps anywhere.
-      width = isBreak ? 0 : width + (character >= 'a' ? 0.55 : 0.7);
+      width = isBreak ? 0 : width + (character >= 'a' ? 0.6 : 0.8);
       maxWidth = Math.max(maxWidth, width);
     }
     return maxWidth;

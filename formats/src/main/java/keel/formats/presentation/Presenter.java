@@ -514,7 +514,7 @@ public final class Presenter {
     if (first == null) {
       return List.of();
     }
-    List<Id> range = Objects.requireNonNullElse(findReusedRange(node), List.of());
+    List<Id> range = listReusedRange(node);
     Targets.Target last =
         range.isEmpty()
             ? targets.findReused(new Markup(node.type(), node.attributes(), node, true))
@@ -542,22 +542,16 @@ public final class Presenter {
                 .count();
   }
 
-  /** Returns null unless {@code conrefend} names the reused node or a later sibling of it. */
-  private @Nullable List<Id> findReusedRange(NodeView node) {
+  /** Returns no ids unless {@code conrefend} names the reused node or a later sibling of it. */
+  private List<Id> listReusedRange(NodeView node) {
     String end = node.attributes().get("conrefend");
-    NodeView first = end == null ? null : findReusedNode(node);
-    if (end == null || first == null || first.parent() == null) {
-      return null;
-    }
-    List<Id> siblings = tree.getChildren(tree.getNode(first.parent()));
-    int start = siblings.indexOf(first.id());
-    for (int index = start; index < siblings.size(); index++) {
-      if (DitaReferences.getTargetId(end)
-          .equals(tree.getNode(siblings.get(index)).attributes().get("id"))) {
-        return siblings.subList(start + 1, index + 1);
-      }
-    }
-    return null;
+    Targets.Target start =
+        end == null
+            ? null
+            : targets.findReused(new Markup(node.type(), node.attributes(), node, true));
+    return end == null || start == null
+        ? List.of()
+        : ReusedRanges.listRange(tree, start.node(), end);
   }
 
   /** Returns the node whose content stands in {@code node} by reference, or null. */
@@ -571,8 +565,11 @@ public final class Presenter {
       if (target == null || target.mark() != null) {
         return null;
       }
-      boolean isRange = node.attributes().containsKey("conrefend");
-      return (isRange ? target : tree.listParts(target).getFirst()).node();
+      if (!node.attributes().containsKey("conrefend")) {
+        return tree.listParts(target).getFirst().node();
+      }
+      List<Id> range = listReusedRange(node);
+      return range.isEmpty() ? target.node() : tree.getNode(range.getFirst());
     }
     // A topic is printed where it stands, unless that is only a key definition or the like.
     NodeView topic = tree.getOrigin(node).isPrinted() ? findRemoteTopic(node) : null;
@@ -629,7 +626,7 @@ public final class Presenter {
           (node.text().isEmpty() ? "" : " ")
               + references.presentReusedText(reference).formatPrinted(),
           null);
-    } else if (reference.attributes().containsKey("conrefend") && findReusedRange(node) == null) {
+    } else if (reference.attributes().containsKey("conrefend") && listReusedRange(node).isEmpty()) {
       conditions += targets.describeMissing(reference.getAttribute("conrefend")) + " ";
     }
     conditions += references.formatKeyConditions(reference, "conkeyref");

@@ -1,0 +1,55 @@
+package keel.formats.presentation;
+
+import java.util.List;
+import java.util.function.Predicate;
+import keel.core.Id;
+import keel.core.NodeView;
+import keel.formats.xml.DitaReferences;
+
+/** Resolves DITA's {@code conrefend}. See journal/bug-moved-step-leaves-reused-range.md. */
+public final class ReusedRanges {
+  private ReusedRanges() {}
+
+  /**
+   * Returns the siblings from {@code start} to the element that {@code endUri} names, or none if
+   * that is no sibling at or after it. Adjacent siblings that were imported between the two still
+   * count.
+   */
+  static List<Id> listRange(ManualTree tree, NodeView start, String endUri) {
+    List<Id> siblings =
+        start.parent() == null ? List.of() : tree.getChildren(tree.getNode(start.parent()));
+    int firstIndex = siblings.indexOf(start.id());
+    int lastIndex = Math.max(0, firstIndex);
+    while (lastIndex < siblings.size() && !isEnd(tree, siblings.get(lastIndex), endUri)) {
+      lastIndex++;
+    }
+    if (firstIndex < 0 || lastIndex == siblings.size()) {
+      return List.of();
+    }
+    Id end = siblings.get(lastIndex);
+    // An import assigns counters in document order.
+    Predicate<Id> wasInRange =
+        id ->
+            start.id().site() == end.site()
+                && start.id().compareTo(id) < 0
+                && id.compareTo(end) < 0;
+    while (firstIndex > 0 && wasInRange.test(siblings.get(firstIndex - 1))) {
+      firstIndex--;
+    }
+    while (lastIndex + 1 < siblings.size() && wasInRange.test(siblings.get(lastIndex + 1))) {
+      lastIndex++;
+    }
+    return siblings.subList(firstIndex, lastIndex + 1);
+  }
+
+  /** Returns whether the range has siblings that a DITA processor would omit. */
+  public static boolean exceedsEnds(ManualTree tree, NodeView start, String endUri) {
+    List<Id> range = listRange(tree, start, endUri);
+    return !range.isEmpty()
+        && !(range.getFirst().equals(start.id()) && isEnd(tree, range.getLast(), endUri));
+  }
+
+  private static boolean isEnd(ManualTree tree, Id node, String endUri) {
+    return DitaReferences.getTargetId(endUri).equals(tree.getNode(node).attributes().get("id"));
+  }
+}
