@@ -81,6 +81,12 @@ public interface Replica {
 
   long getTreeHash();
 
+  /** Returns the number of visible nodes, in constant time. */
+  int getNodeCount();
+
+  /** Has a worker read the whole manual at the present version, and hash what it shows. */
+  CompletableFuture<Long> hashShownContent();
+
   /**
    * Integrates and logs remote edits, each the next of its site. After an exception, {@link
    * #getSendableVersion} tells which prefix took effect. Any other exception than the one below

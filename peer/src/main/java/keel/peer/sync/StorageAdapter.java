@@ -6,10 +6,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import keel.core.Difference;
+import keel.core.DocumentView;
 import keel.core.Edit;
 import keel.core.EditRange;
 import keel.core.HistoryPart;
 import keel.core.Version;
+import keel.formats.ShownContentHash;
 import keel.storage.CheckpointReceiver;
 import keel.storage.CheckpointSource;
 import keel.storage.DifferenceCursor;
@@ -105,6 +107,17 @@ final class StorageAdapter implements keel.replication.Replica {
   @Override
   public long getTreeHash() {
     return getReplica().getDocument().getTreeHash();
+  }
+
+  @Override
+  public int getNodeCount() {
+    return getReplica().getDocument().getNodeCount();
+  }
+
+  @Override
+  public CompletableFuture<Long> hashShownContent() {
+    DocumentView snapshot = getReplica().getDocument().createSnapshot();
+    return CompletableFuture.supplyAsync(() -> ShownContentHash.computeHash(snapshot), worker);
   }
 
   @Override

@@ -7,14 +7,29 @@ import keel.replication.wire.Connection;
 import keel.replication.wire.Context;
 import org.jspecify.annotations.Nullable;
 
-/** Compares this peer's recent tree hashes with those that neighbours had at the same versions. */
+/**
+ * Compares this peer's recent tree hashes with those that neighbours had at the same versions. A
+ * tree hash covers the stored state. What the merge rules derive from that is hashed once for each
+ * version at which editing pauses; see journal/divergence-alarm.md.
+ */
 final class DivergenceAlarm {
   private static final int HISTORY_LENGTH = 32;
+  private static final long NO_HASH = 0;
+  private static final long MIN_IDLE_MILLIS = 2000;
+
+  /** The idle time grows with the manual, which bounds the share of time spent on hashing it. */
+  private static final int NODES_PER_IDLE_MILLISECOND = 2;
 
   private final Context context;
   private final long[] digests = new long[HISTORY_LENGTH];
   private final long[] treeHashes = new long[HISTORY_LENGTH];
   private int latestIndex;
+
+  // These three describe the version at latestIndex.
+  private long versionStartMillis;
+  private boolean hasRequestedShownHash;
+  private long shownHash = NO_HASH;
+
   private @Nullable String message;
 
   DivergenceAlarm(Context context) {
@@ -26,17 +41,19 @@ final class DivergenceAlarm {
     return message;
   }
 
-  /** Writes the version digest and the tree hash; zeros for an incomplete state. */
+  /** Writes the version digest and both hashes; zeros for an incomplete state. */
   void writeHashes(ByteWriter writer) {
     boolean isComplete = recordHashes();
     writer.writeLong(isComplete ? digests[latestIndex] : 0);
     writer.writeLong(isComplete ? treeHashes[latestIndex] : 0);
+    writer.writeVarint(isComplete ? shownHash : NO_HASH);
   }
 
   void compareHashes(Connection connection, ByteReader reader) {
     long digest = reader.readLong();
     long treeHash = reader.readLong();
-    recordHashes();
+    long remoteShownHash = reader.readVarint();
+    boolean isComplete = recordHashes();
     for (int index = 0; index < HISTORY_LENGTH && message == null; index++) {
       if (digest != 0 && digests[index] == digest && treeHashes[index] != treeHash) {
         message =
@@ -47,6 +64,19 @@ final class DivergenceAlarm {
                 .formatted(connection, digest, treeHashes[index], treeHash);
         context.listener.onDivergence(message);
       }
+    }
+    if (message == null
+        && isComplete
+        && digest == digests[latestIndex]
+        && shownHash != NO_HASH
+        && remoteShownHash != NO_HASH
+        && shownHash != remoteShownHash) {
+      message =
+          ("this peer and %s store the same manual (version %x) but show different text or tables:"
+                  + " hash %x here, %x there. Their builds of Keel merge differently; install the"
+                  + " same archive on both. No edit is lost.")
+              .formatted(connection, digest, shownHash, remoteShownHash);
+      context.listener.onDivergence(message);
     }
   }
 
@@ -59,8 +89,24 @@ final class DivergenceAlarm {
     if (digest != digests[latestIndex]) {
       latestIndex = (latestIndex + 1) % HISTORY_LENGTH;
       digests[latestIndex] = digest;
+      versionStartMillis = context.getMillis();
+      hasRequestedShownHash = false;
+      shownHash = NO_HASH;
     }
     treeHashes[latestIndex] = replica.getTreeHash();
+    long idleMillis = MIN_IDLE_MILLIS + replica.getNodeCount() / NODES_PER_IDLE_MILLISECOND;
+    if (!hasRequestedShownHash && context.getMillis() - versionStartMillis >= idleMillis) {
+      requestShownHash(digest);
+    }
     return true;
+  }
+
+  private void requestShownHash(long digest) {
+    hasRequestedShownHash = true;
+    context.awaitResult(
+        context.replica.hashShownContent(),
+        hash -> shownHash = digest == digests[latestIndex] ? hash : shownHash,
+        // Storage reports a damaged table itself.
+        failure -> context.trace("cannot hash the shown content:", failure));
   }
 }

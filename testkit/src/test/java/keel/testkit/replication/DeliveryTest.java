@@ -438,7 +438,7 @@ class DeliveryTest {
     SimulatedLink link = new SimulatedLink(peer);
     link.createRemoteEnd(peer);
     byte[] hello = Arrays.copyOf("\0KEELLINK".getBytes(US_ASCII), 10);
-    hello[9] = 4;
+    hello[9] = 5;
     peer.replicator.onLinkOpened(link);
     peer.replicator.onFrameReceived(link, hello);
     assertThat(link.isClosed()).isTrue();
@@ -492,6 +492,30 @@ class DeliveryTest {
     cluster.peers.getFirst().replica.treeHashOffset = 1;
     cluster.network.runFor(5000);
     assertThat(cluster.peers).allMatch(peer -> peer.divergences.size() == 1);
+  }
+
+  @Test
+  void differentShownContentRaisesOneAlarm() {
+    SimulatedCluster cluster = new SimulatedCluster(8, 3);
+    cluster.peers.getFirst().replica.shownHashError = 1;
+    cluster.runLoad(2000, 10);
+    cluster.network.runFor(8000);
+    assertThat(cluster.peers)
+        .allSatisfy(
+            peer ->
+                assertThat(peer.divergences).singleElement().asString().contains("show different"));
+  }
+
+  @Test
+  void shownContentIsHashedOnceWhenEditingPauses() {
+    SimulatedCluster cluster = new SimulatedCluster(8, 3);
+    cluster.runLoad(1000, 10);
+    cluster.peers.forEach(peer -> peer.replica.shownHashCount = 0);
+    cluster.runLoad(10_000, 10);
+    assertThat(cluster.peers).allMatch(peer -> peer.replica.shownHashCount == 0);
+    cluster.network.runFor(20_000);
+    assertThat(cluster.peers)
+        .allMatch(peer -> peer.replica.shownHashCount == 1 && peer.divergences.isEmpty());
   }
 
   @Test

@@ -37,6 +37,8 @@ import keel.replication.wire.EditCodec;
  * is its range, and filler bytes of a third of the size of its edits' bodies.
  */
 final class FakeReplica implements Replica {
+  long shownHashError;
+  int shownHashCount;
   private static final int CHUNK_BYTES = 2000;
   private static final int MEMORY_AREA_CHUNK_COUNT = 40;
   private static final int COMPOSITION_BYTES = 256 << 10;
@@ -178,6 +180,17 @@ final class FakeReplica implements Replica {
   @Override
   public long getVersionDigest() {
     return digest;
+  }
+
+  @Override
+  public int getNodeCount() {
+    return 0;
+  }
+
+  @Override
+  public CompletableFuture<Long> hashShownContent() {
+    shownHashCount++;
+    return CompletableFuture.completedFuture(getVersionDigest() + shownHashError);
   }
 
   @Override
