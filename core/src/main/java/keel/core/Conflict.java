@@ -38,7 +38,12 @@ public record Conflict(
     REPEATED_REQUEST,
     CHANGED_ORDER,
     /** Reviewers have closed a conflict that is not about a value or position in different ways. */
-    CONCURRENT_CHOICE
+    CONCURRENT_CHOICE;
+
+    /** Returns whether the conflict is over a label, attribute or text. */
+    public boolean isOverValue() {
+      return this == CONCURRENT_LABEL || this == CONCURRENT_ATTRIBUTE || this == CONCURRENT_TEXT;
+    }
   }
 
   /** What one party did; the lower-case name is the name in the HTTP interface. */

@@ -156,9 +156,17 @@ public sealed interface Operation {
 
   /**
    * Issues a {@link Release} of {@code version}, which the document holds. Only a peer makes it.
+   *
+   * @param content its {@link ReleasedContent}, encoded and compressed
    */
+  @SuppressWarnings("ArrayRecordComponent") // Releases are never compared as operations.
   record IssueRelease(
-      String name, long timeMillis, Version version, String sha256, int conflictCount)
+      String name,
+      long timeMillis,
+      Version version,
+      String sha256,
+      int conflictCount,
+      byte[] content)
       implements Operation {}
 
   /**

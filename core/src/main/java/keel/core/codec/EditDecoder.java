@@ -114,6 +114,7 @@ public final class EditDecoder extends ByteEntryDecoder {
                 input.readInt(Edit.MAX_COUNTER),
                 readSeenId());
         case EditEncoder.RECORD_VERSION -> sink.recordVersion(readVersion());
+        case EditEncoder.RECORD_CONTENT -> sink.recordContent(input.readBytes(input.readCount()));
         default -> throw createError("has a step with unknown tag " + tag);
       }
     }

@@ -27,6 +27,7 @@ public final class EditEncoder extends ByteEntryEncoder implements StepSink {
   static final int INSERT_TEXT = 4;
   static final int REMOVE_TEXT = 5;
   static final int RECORD_VERSION = 6;
+  static final int RECORD_CONTENT = 7;
   static final int NAMES_NODE = 8;
 
   /** A hint that edits of format 1 may have. */
@@ -126,6 +127,13 @@ public final class EditEncoder extends ByteEntryEncoder implements StepSink {
     writeTag(RECORD_VERSION, currentNode);
     output.writeVarint(lastIds.size());
     lastIds.stream().sorted().forEach(id -> writeId(sites.pack(id)));
+  }
+
+  @Override
+  public void recordContent(byte[] content) {
+    writeTag(RECORD_CONTENT, currentNode);
+    output.writeVarint(content.length);
+    output.writeBytes(content);
   }
 
   @Override

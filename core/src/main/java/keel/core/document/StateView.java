@@ -8,7 +8,9 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import keel.core.ArchiveUnavailableException;
@@ -20,6 +22,7 @@ import keel.core.MergeRules;
 import keel.core.NodeState;
 import keel.core.NodeStore;
 import keel.core.NodeView;
+import keel.core.ReleasedContent;
 import keel.core.Version;
 import keel.core.history.Releases;
 import keel.core.state.EntryKind;
@@ -36,6 +39,7 @@ import keel.core.tree.NodeLookup;
 import keel.core.tree.NodeViews;
 import keel.core.tree.TextSlice;
 import keel.core.tree.UnseenCrossings;
+import org.jspecify.annotations.Nullable;
 
 /** The read methods that a document and its snapshots share. */
 abstract class StateView implements DocumentView {
@@ -132,17 +136,20 @@ abstract class StateView implements DocumentView {
     walkNodes(
         id,
         (_, _) -> true,
-        viewed ->
-            visitor.visitNode(
-                viewed.view(), ConflictFinder.findOpenValueConflicts(getNodes(), viewed.node())));
+        viewed -> visitor.visitNode(viewed.view(), findValueConflicts(viewed.node())));
   }
 
   @Override
   public List<Conflict> getValueConflicts(Id id) {
     Node node = lookUp(id);
-    return node.state.isVisible()
+    return node.state.isVisible() ? findValueConflicts(node) : List.of();
+  }
+
+  private List<Conflict> findValueConflicts(Node node) {
+    ReleasedContent content = getNodes().getReleasedContent();
+    return content == null || !node.state.isVisible()
         ? ConflictFinder.findOpenValueConflicts(getNodes(), node)
-        : List.of();
+        : content.getValueConflicts(header.sites.unpack(node.id));
   }
 
   private void walkNodes(Id id, Visitor visitor, Consumer<ViewedNode> observer) {
@@ -245,6 +252,38 @@ abstract class StateView implements DocumentView {
     getNodes().setRules(rules);
   }
 
+  /** Makes this view show {@code content} instead of deriving it; null derives it. */
+  public final void setReleasedContent(@Nullable ReleasedContent content) {
+    getNodes().setReleasedContent(content);
+  }
+
+  /**
+   * Returns what a release of this state must store. It reads only the nodes that may be merged.
+   */
+  public final ReleasedContent deriveReleasedContent() {
+    NodeSource nodes = getNodes();
+    Map<Id, ReleasedContent.DerivedNode> derived = new HashMap<>();
+    for (long indexedId : findIndexed(RecordIndex.MAY_HAVE_CONFLICT)) {
+      LongSet ids = new LongOpenHashSet(TextSlice.listMembers(nodes.getNode(indexedId)));
+      ids.add(indexedId);
+      for (long id : ids.toLongArray()) {
+        Node node = nodes.findVisibleNode(id);
+        if (node != null) {
+          List<Conflict> conflicts = findValueConflicts(node);
+          Node family = nodes.getTextFamily(node);
+          if (!conflicts.isEmpty()
+              || family.hasDerivedText()
+              || family.hasKind(EntryKind.WORD_CHANGE)) {
+            NodeView view = NodeViews.createView(nodes, node, null);
+            derived.put(
+                view.id(), new ReleasedContent.DerivedNode(view.text(), view.marks(), conflicts));
+          }
+        }
+      }
+    }
+    return new ReleasedContent(derived);
+  }
+
   public final Releases getReleases() {
     return new Releases(lookUp(getRootId()), header.sites);
   }
@@ -267,7 +306,11 @@ abstract class StateView implements DocumentView {
   /** A conflict that involves a node that is not fetched is listed once that arrives. */
   static List<Conflict> findConflicts(NodeSource nodes, Node node) {
     try {
-      return ConflictFinder.findOpen(nodes, node);
+      List<Conflict> conflicts = ConflictFinder.findOpen(nodes, node);
+      ReleasedContent content = nodes.getReleasedContent();
+      return content == null || !node.state.isVisible()
+          ? conflicts
+          : content.replaceValueConflicts(nodes.sites.unpack(node.id), conflicts);
     } catch (ArchiveUnavailableException e) {
       return List.of();
     }

@@ -265,6 +265,7 @@ public final class EditBuilder {
             release.sha256(),
             release.conflictCount()));
     edit.recordVersion(release.version());
+    edit.recordContent(release.content());
   }
 
   private Releases readReleases() {

@@ -219,6 +219,11 @@ final class EditContext implements StepSink {
   }
 
   @Override
+  public void recordContent(byte[] content) {
+    encoder.recordContent(content);
+  }
+
+  @Override
   public void createNode(
       Entry.Placement initial, String type, long childFamily, long textFamily, String text) {
     integrator.createNode(initial, type, childFamily, textFamily, text);

@@ -45,9 +45,18 @@ public final class Releases {
 
   /** Returns the version that {@code edit} has released, or null if it is another kind of edit. */
   public static @Nullable Version readVersion(Edit edit) {
-    VersionSink sink = new VersionSink();
+    return inspectEdit(edit).version;
+  }
+
+  /** Returns the compressed content of the release {@code edit}; null before format 4. */
+  public static byte @Nullable [] readContent(Edit edit) {
+    return inspectEdit(edit).content;
+  }
+
+  private static ReleaseSink inspectEdit(Edit edit) {
+    ReleaseSink sink = new ReleaseSink();
     EditDecoder.inspect(edit, new SiteTable(), sink);
-    return sink.version;
+    return sink;
   }
 
   /** Returns all releases, the oldest first. */
@@ -141,8 +150,14 @@ public final class Releases {
     return release.id() + " (" + author + Instant.ofEpochMilli(release.timeMillis()) + ")";
   }
 
-  private static final class VersionSink implements StepSink {
+  private static final class ReleaseSink implements StepSink {
     @Nullable Version version;
+    byte @Nullable [] content;
+
+    @Override
+    public void recordContent(byte[] recorded) {
+      content = recorded;
+    }
 
     @Override
     public void recordVersion(Version recorded) {

@@ -8,6 +8,7 @@ import java.util.function.Supplier;
 import keel.core.ArchiveUnavailableException;
 import keel.core.MalformedDataException;
 import keel.core.MergeRules;
+import keel.core.ReleasedContent;
 import org.jspecify.annotations.Nullable;
 
 /** The nodes of one state, by packed id. */
@@ -24,6 +25,7 @@ public abstract class NodeSource {
   private Long2LongMap textHosts = new Long2LongOpenHashMap(0);
   private long derivedVersion;
   private MergeRules rules = MergeRules.CURRENT;
+  private @Nullable ReleasedContent releasedContent;
 
   private final NodeOutline scratchOutline = new NodeOutline();
 
@@ -35,6 +37,7 @@ public abstract class NodeSource {
   protected NodeSource(NodeSource source) {
     this(source.sites);
     rules = source.rules;
+    releasedContent = source.releasedContent;
   }
 
   public final MergeRules getRules() {
@@ -44,6 +47,15 @@ public abstract class NodeSource {
   /** Call it before any text is read. */
   public final void setRules(MergeRules rules) {
     this.rules = rules;
+  }
+
+  /** Returns null unless this is the state of a release that has stored its content. */
+  public final @Nullable ReleasedContent getReleasedContent() {
+    return releasedContent;
+  }
+
+  public final void setReleasedContent(@Nullable ReleasedContent content) {
+    releasedContent = content;
   }
 
   /** Returns the node with {@code id}, or null. May throw {@link ArchiveUnavailableException}. */

@@ -23,4 +23,7 @@ public interface StepSink {
 
   /** Receives the version that the edit releases. It changes no node, so compositions omit it. */
   default void recordVersion(Version version) {}
+
+  /** Receives the compressed {@link keel.core.ReleasedContent} of that release. */
+  default void recordContent(byte[] content) {}
 }

@@ -4,7 +4,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import keel.core.Id;
+import keel.core.Mark;
 import keel.core.NodeView;
+import keel.core.ReleasedContent;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.Node;
@@ -21,16 +23,20 @@ public final class NodeViews {
   }
 
   public static NodeView createView(NodeSource nodes, Node node, @Nullable Id parent) {
+    Id id = nodes.sites.unpack(node.id);
+    ReleasedContent content = nodes.getReleasedContent();
+    ReleasedContent.DerivedNode released = content == null ? null : content.nodes().get(id);
+    if (released != null) {
+      return createView(id, node, parent, released.text(), released.marks());
+    }
     NodeText text = NodeText.of(nodes, node);
+    return createView(id, node, parent, text.getCharacters(), text.getMarks(nodes.sites));
+  }
+
+  private static NodeView createView(
+      Id id, Node node, @Nullable Id parent, String text, List<Mark> marks) {
     return new NodeView(
-        nodes.sites.unpack(node.id),
-        parent,
-        node.type,
-        getLabel(node),
-        text.getCharacters(),
-        getAttributes(node),
-        text.getMarks(nodes.sites),
-        node.state);
+        id, parent, node.type, getLabel(node), text, getAttributes(node), marks, node.state);
   }
 
   /** Returns the latest label. */

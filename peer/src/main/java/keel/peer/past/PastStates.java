@@ -139,7 +139,7 @@ public final class PastStates extends StateReader {
     cache.runMaintenance();
     if (!replica.hasHistory() && --secondsUntilScrub <= 0) {
       secondsUntilScrub = SCRUB_INTERVAL_SECONDS;
-      startScrub(replica.getDocument().getReleases().listAll());
+      startScrub(captureHistory());
     }
     long digest = replica.getDocument().getVersion().getDigest();
     boolean hasPictures = BlobReferences.mayNameBlob(replica.getDocument());
@@ -241,7 +241,7 @@ public final class PastStates extends StateReader {
                 formatKey(release),
                 history.readVersion(release),
                 history,
-                snapshot -> verifyRelease(release, snapshot))
+                snapshot -> verifyRelease(release, history, snapshot))
             .join();
       }
     } catch (RuntimeException e) {
@@ -264,9 +264,9 @@ public final class PastStates extends StateReader {
     settledReleases.add(release.id());
   }
 
-  private synchronized void startScrub(List<Release> releases) {
+  private synchronized void startScrub(History history) {
     lastBuild =
-        lastBuild.whenCompleteAsync((_, _) -> scrubber.repairStates(releases), BUILD_EXECUTOR);
+        lastBuild.whenCompleteAsync((_, _) -> scrubber.repairStates(history), BUILD_EXECUTOR);
   }
 
   private synchronized CompletableFuture<PastState> startBuild(
@@ -287,7 +287,7 @@ public final class PastStates extends StateReader {
       String key, Version version, History history, Consumer<DocumentSnapshot> verifier) {
     PastState state = cache.findState(key);
     if (state == null && history.hasGap() && listReleaseKeys().contains(key)) {
-      scrubber.repairStates(history.present().getReleases().listAll());
+      scrubber.repairStates(history);
       state = cache.findState(key);
     }
     if (state != null) {

@@ -8,6 +8,7 @@ import java.util.concurrent.CopyOnWriteArraySet;
 import keel.core.Release;
 import keel.storage.file.Failures;
 import keel.storage.file.Quarantine;
+import keel.storage.past.History;
 import keel.storage.past.StateCache;
 
 /** Repairs the stored releases of a history with a gap, across which no replay rebuilds them. */
@@ -29,24 +30,24 @@ final class ReleaseScrubber {
    * Runs in place of a build. States share tables, so it finds all damaged ones before it corrects
    * any.
    */
-  void repairStates(List<Release> releases) {
+  void repairStates(History history) {
     List<String> storedKeys = cache.listKeys();
     Map<Release, String> problems = new LinkedHashMap<>();
-    for (Release release : releases) {
+    for (Release release : history.present().getReleases().listAll()) {
       String key = StateReader.formatKey(release);
       String problem = storedKeys.contains(key) ? cache.findDamage(key) : null;
       if (problem != null) {
         problems.put(release, problem);
       }
     }
-    problems.forEach(this::repairState);
+    problems.forEach((release, problem) -> repairState(release, history, problem));
   }
 
-  private void repairState(Release release, String problem) {
+  private void repairState(Release release, History history, String problem) {
     boolean isCorrected =
         cache.correctState(
             StateReader.formatKey(release),
-            snapshot -> StateReader.verifyRelease(release, snapshot));
+            snapshot -> StateReader.verifyRelease(release, history, snapshot));
     String note =
         problem
             + "; release "

@@ -127,7 +127,8 @@ public abstract class StateReader {
   }
 
   /** Throws unless the export of {@code snapshot} has the hash that {@code release} records. */
-  static void verifyRelease(Release release, DocumentSnapshot snapshot) {
+  static void verifyRelease(Release release, History history, DocumentSnapshot snapshot) {
+    snapshot.setReleasedContent(history.findContent(release));
     snapshot.setRules(release.rules());
     checkHash(release, Formats.hashManual(snapshot));
   }
@@ -155,10 +156,10 @@ public abstract class StateReader {
               formatKey(release),
               history.readVersion(release),
               history,
-              snapshot -> verifyRelease(release, snapshot));
+              snapshot -> verifyRelease(release, history, snapshot));
     }
-    state.setRules(release.rules());
-    if (release.rules() != MergeRules.CURRENT) { // Another build may have stored the state.
+    // Another build may have stored the state.
+    if (!state.selectRelease(release, history) || release.rules() != MergeRules.CURRENT) {
       checkHash(release, state.getIndex(MANUAL_HASH));
     }
     return state;

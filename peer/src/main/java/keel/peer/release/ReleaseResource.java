@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import keel.core.FixedVersion;
 import keel.core.Operation;
 import keel.core.Release;
+import keel.core.ReleasedContent;
 import keel.core.document.DocumentSnapshot;
 import keel.formats.Formats;
 import keel.formats.JsonReader;
@@ -62,6 +63,8 @@ final class ReleaseResource {
     exchange.runStepOn(
         context.streamWorker(),
         _ -> {
+          ReleasedContent content = snapshot.deriveReleasedContent();
+          snapshot.setReleasedContent(content);
           String sha256 = Formats.hashManual(snapshot);
           Operation operation =
               new Operation.IssueRelease(
@@ -69,7 +72,8 @@ final class ReleaseResource {
                   timeMillis,
                   FixedVersion.copyOf(snapshot.getVersion()),
                   sha256,
-                  snapshot.countConflicts());
+                  snapshot.countConflicts(),
+                  History.compressContent(content));
           context.pastStates().storeRelease(history, sha256);
           exchange.runStepOn(
               exchange.getEventLoop(),

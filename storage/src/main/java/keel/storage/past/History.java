@@ -4,12 +4,14 @@ import java.util.List;
 import keel.core.Edit;
 import keel.core.FixedVersion;
 import keel.core.Release;
+import keel.core.ReleasedContent;
 import keel.core.Version;
 import keel.core.document.Document;
 import keel.core.document.DocumentSnapshot;
 import keel.core.history.Releases;
 import keel.storage.StorageException;
 import keel.storage.StoredEdits;
+import keel.storage.file.Compression;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,8 +33,24 @@ public record History(DocumentSnapshot present, boolean isComplete, StoredEdits 
 
   /** Returns the version that {@code release} names, or null if its edit is not stored. */
   public @Nullable Version findVersion(Release release) {
-    Edit edit = edits.findEdits(List.of(release.id())).get(release.id());
+    Edit edit = findEdit(release);
     return edit == null ? null : Releases.readVersion(edit);
+  }
+
+  /** Returns what {@code release} showed; null if its edit is not stored or predates format 4. */
+  public @Nullable ReleasedContent findContent(Release release) {
+    Edit edit = findEdit(release);
+    byte[] content = edit == null ? null : Releases.readContent(edit);
+    return content == null ? null : ReleasedContent.decode(Compression.decompress(content));
+  }
+
+  /** Returns {@code content} as the edit of a release holds it. */
+  public static byte[] compressContent(ReleasedContent content) {
+    return Compression.compress(content.encode());
+  }
+
+  private @Nullable Edit findEdit(Release release) {
+    return edits.findEdits(List.of(release.id())).get(release.id());
   }
 
   /**

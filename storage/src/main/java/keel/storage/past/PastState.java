@@ -6,17 +6,21 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import keel.core.DocumentView;
 import keel.core.MergeRules;
+import keel.core.Release;
+import keel.core.ReleasedContent;
 import keel.core.document.Document;
 import keel.core.document.DocumentSnapshot;
 import keel.storage.table.RecordTable;
 import keel.storage.table.TableStore;
+import org.jspecify.annotations.Nullable;
 
 /** The manual at one version. Thread-safe, and readable even after its files are deleted. */
 public final class PastState {
   private final Document document;
   private final List<RecordTable> tables;
-  private final Map<Function<DocumentView, ?>, Object> indexes = new ConcurrentHashMap<>();
+  private volatile Map<Function<DocumentView, ?>, Object> indexes = new ConcurrentHashMap<>();
   private MergeRules rules = MergeRules.CURRENT;
+  private @Nullable ReleasedContent content;
 
   PastState(Document document, TableStore store) {
     this.document = document;
@@ -27,12 +31,20 @@ public final class PastState {
   public synchronized DocumentSnapshot createSnapshot() {
     DocumentSnapshot snapshot = document.createSnapshot();
     snapshot.setRules(rules);
+    snapshot.setReleasedContent(content);
     return snapshot;
   }
 
-  /** Sets the rules of the release that this state belongs to. */
-  public synchronized void setRules(MergeRules rules) {
-    this.rules = rules;
+  /** Makes this state show {@code release}, and returns whether it has that one's content. */
+  public synchronized boolean selectRelease(Release release, History history) {
+    rules = release.rules();
+    if (content == null && rules.compareTo(MergeRules.FORMAT_4) >= 0) {
+      content = history.findContent(release);
+      if (content != null) {
+        indexes = new ConcurrentHashMap<>();
+      }
+    }
+    return content != null;
   }
 
   /** Returns what the constant {@code builder} makes of this state. It runs once. */

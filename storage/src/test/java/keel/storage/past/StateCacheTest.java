@@ -29,6 +29,7 @@ import keel.core.NodeView;
 import keel.core.Operation;
 import keel.core.Position;
 import keel.core.Release;
+import keel.core.ReleasedContent;
 import keel.core.Version;
 import keel.simulateddisk.MemoryDisk;
 import keel.storage.CompositionPolicy;
@@ -117,7 +118,13 @@ class StateCacheTest {
     Fixtures.save(
         runtime,
         issuer,
-        new Operation.IssueRelease("B", runtime.nowMillis, state.version, "0f".repeat(32), 3));
+        new Operation.IssueRelease(
+            "B",
+            runtime.nowMillis,
+            state.version,
+            "0f".repeat(32),
+            3,
+            History.compressContent(ReleasedContent.EMPTY)));
     Fixtures.save(runtime, issuer, new Operation.Delete(Fixtures.getChapter(issuer, 0)));
     EditRange missing = new EditRange(origin.getSendableVersion(), issuer.getSendableVersion());
     Difference difference = runtime.await(issuer.readDifference(missing, false, true).readNext());
