@@ -2,7 +2,14 @@
 import { expect } from "../support/fixtures";
 import { createSection, openPanel, pressKeys } from "../support/shell";
 import { createLine, parseRows, test, TORQUE_TABLE } from "./open-section";
-import { clickAction, createParagraph, expectGrid, expectTexts } from "./support";
+import {
+  clickAction,
+  createParagraph,
+  expectGrid,
+  expectTexts,
+  placeCaret,
+  sendClipboardEvent,
+} from "./support";
 
 const PROCEDURE = createLine(
   "procedure",
@@ -105,7 +112,9 @@ test("an unsaved row keeps its values in their columns when a column is deleted"
   }
   await section.selectText("M10|");
   await clickAction(page, "Delete column");
-  await pressKeys(page, "Tab", "Tab", "Enter", "3", "8");
+  await placeCaret(page, await section.peer.findNodeId("26"));
+  await sendClipboardEvent(page, "paste", { "text/plain": "26\n38\n" });
+  await page.locator(".ProseMirror").blur(); // Runs the deferred paste.
   await expectGrid(page, parseRows("Torque,Preload", "25,20,16", "50,40,26", ",,38"));
 });
 

@@ -8,7 +8,7 @@ export const REUSE_ATTRIBUTES = ["conref", "conkeyref", "conrefend"];
 
 /** A copied table states its layout anew, because it may have only some of the columns. */
 const LAYOUT_ATTRIBUTE =
-  /^(cols|colname|colnum|namest|nameend|spanname|morerows|keel-(last-column|column|span|moved)|keel-(original|position|deleted|columns|spans|spanned-by|inserted-in|merged|copy)-.*)$/;
+  /^(cols|colname|colnum|namest|nameend|spanname|morerows|keel-(last-column|column|span|changed-span|moved)|keel-(excluded|removed-row|original|position|deleted|columns|spans|spanned-by|inserted-in|merged|copy)-.*)$/;
 /** A paragraph cannot have these. */
 const CELL_ATTRIBUTE = /^(v?align|char(off)?|(col|row)(sep|span)|rotate|class|keel-.*)$/;
 /** An item cannot have these. */

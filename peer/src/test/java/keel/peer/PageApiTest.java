@@ -16,6 +16,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The endpoints behind the editor's page. */
 class PageApiTest {
@@ -261,6 +262,30 @@ class PageApiTest {
       peer.applyEdit("{'op':'dismiss','conflict':'%s'}", conflict.get("id").asText());
       assertThat(readPage(ids.getFirst()).findValue("conflicts")).isNull();
     }
+  }
+
+  @Test
+  @ExpectedToFail(value = "a reference records no columns", withExceptions = AssertionError.class)
+  void reusedRowThatIsInsertedDuringAColumnCommandIsListed() throws Exception {
+    insertSection(
+        "{'type':'table','children':[%s]}"
+            .formatted(FULL_ROW.replace("'row',", "'row','attributes':{'id':'delayed'},")));
+    List<String> ids = insertSection("{'type':'table','children':[" + FULL_ROW + "]}");
+    String version = readPage(ids.getFirst()).get("baseVersion").asText();
+    sendCommand(ids.get(1), "{'command':'moveColumn','column':'1','offset':1}");
+    String insert =
+        ("{'base':{'version':'%s'},'operations':[{'op':'insert','parent':'%s',"
+                + "'node':{'type':'row','attributes':{'conref':'#delayed'}}}]}")
+            .formatted(version, ids.get(1));
+    int status =
+        peer.sendRequest(
+                peer.createRequest("/edits")
+                    .POST(BodyPublishers.ofString(insert.replace('\'', '"'))))
+            .status();
+    if (status != 200) {
+      throw new IllegalStateException("the insert has status " + status + ", expected 200");
+    }
+    assertThat(readPage(ids.getFirst()).findValue("conflicts")).isNotNull();
   }
 
   @Test

@@ -10,6 +10,7 @@ import keel.core.state.Inverse;
 import keel.core.state.Node;
 import keel.core.table.ImpliedChanges;
 import keel.core.table.RowCopies;
+import keel.core.table.VisibleCopies;
 
 /** Finds the merged cell that an operation changes, without creating a view of any other node. */
 record MergedCells(EditContext edit, DocumentView view) {
@@ -18,9 +19,12 @@ record MergedCells(EditContext edit, DocumentView view) {
         switch (operation) {
           case Operation.Splice splice -> splice.node();
           case Operation.Replace replace -> replace.node();
+          case Operation.AddMark add -> add.node();
+          case Operation.RemoveMark remove -> remove.node();
+          case Operation.Insert insert -> insert.parent();
           case Operation.Delete delete -> delete.node();
           case Operation.Move move -> move.node();
-          case Operation.SetAttribute set when !set.name().startsWith("keel-") -> set.node();
+          case Operation.SetAttribute set when ImpliedChanges.changesCell(set.name()) -> set.node();
           case Operation.Dismiss dismiss -> Conflict.parseNodeId(dismiss.conflict());
           default -> null;
         };
@@ -75,7 +79,26 @@ record MergedCells(EditContext edit, DocumentView view) {
 
   /** Returns whether {@code inverses} would drop or duplicate the value of a merged cell. */
   boolean wouldDropOrDuplicateValue(List<Inverse> inverses) {
-    return wouldSeparateColumns(inverses) || wouldRestoreCopyBesideSource(inverses);
+    return wouldSeparateColumns(inverses)
+        || wouldRestoreCopyBesideSource(inverses)
+        || wouldRestoreSourceBesideCopy(inverses);
+  }
+
+  /** The undo of a row's deletion also withdraws its author's later ones, but not their copies. */
+  private boolean wouldRestoreSourceBesideCopy(List<Inverse> inverses) {
+    if (inverses.size() != 1 || !(inverses.getFirst() instanceof Inverse.RevertDelete delete)) {
+      return false;
+    }
+    Node row = edit.nodes.getNode(delete.node());
+    VisibleCopies copies = new VisibleCopies(view);
+    return row.type.equals("row")
+        && row.getDeleteMarkers().size() > 1
+        && row.getDeleteMarkers().stream()
+            .anyMatch(
+                marker ->
+                    marker.timestamp() > delete.timestamp() && edit.isByUndoingAuthor(marker.id()))
+        && view.getRestorableChildren(edit.sites.unpack(row.id)).stream()
+            .anyMatch(entry -> !copies.listCopies(entry).isEmpty());
   }
 
   /**

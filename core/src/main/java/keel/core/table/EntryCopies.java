@@ -10,7 +10,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import keel.core.ArchiveUnavailableException;
@@ -26,19 +25,54 @@ import org.jspecify.annotations.Nullable;
  * The copies that replace a merged entry whose first row or column is deleted. Concurrent deleters
  * each make one. A copy that nobody has changed is redundant beside any other copy of that content.
  */
-record EntryCopies(
-    Function<Id, NodeView> nodeReader, Function<NodeView, List<Id>> childReader, NodeView table) {
+record EntryCopies(TableNodes nodes, NodeView table) {
   /** On a copy: the hash of the content with which it was created. */
   static final String COPY_HASH = TableAttributes.PREFIX + "copy-hash";
 
+  /** On a copy: its size has been set, so it is shown rather than an equal copy. */
+  static final String RESIZED = TableAttributes.PREFIX + "copy-resized";
+
   EntryCopies(DocumentView document, NodeView table) {
-    this(
-        document::getNode,
-        node ->
-            node.state().isVisible()
-                ? document.getChildren(node.id())
-                : document.getRestorableChildren(node.id()),
-        table);
+    this(new TableNodes.OfDocument(document), table);
+  }
+
+  List<NodeView> readChildren(NodeView parent) {
+    List<Id> ids =
+        parent.state().isVisible()
+            ? nodes.getChildren(parent.id())
+            : nodes.getRestorableChildren(parent.id());
+    return ids.stream().map(nodes::getNode).toList();
+  }
+
+  /**
+   * Returns whether an equal copy in one of {@code rowsAbove}, the nearest first, covers {@code
+   * copy} in {@code row}. A deleter who had inserted rows into the span has put that into the first
+   * of those.
+   */
+  boolean isCoveredFromAbove(NodeView copy, NodeView row, Stream<NodeView> rowsAbove) {
+    String insertedIn = SpanRows.INSERTED_IN + SpanIds.getSpanId(copy);
+    return SpanRows.isNamedByRow(copy, row)
+        && rowsAbove
+            .takeWhile(
+                above ->
+                    Objects.equals(above.parent(), row.parent())
+                        && above.attributes().containsKey(insertedIn)
+                        && SpanRows.isNamedByRow(copy, above))
+            .flatMap(above -> readChildren(above).stream())
+            .anyMatch(
+                other ->
+                    isCopy(other)
+                        && describeLayout(other).equals(describeLayout(copy))
+                        && hashContent(other).equals(hashContent(copy)));
+  }
+
+  private static Map<String, String> describeLayout(NodeView copy) {
+    Map<String, String> attributes = new TreeMap<>(copy.attributes());
+    attributes
+        .keySet()
+        .removeIf(
+            name -> !name.startsWith(TableAttributes.COLUMN) && !name.startsWith(SpanIds.SPAN));
+    return attributes;
   }
 
   NodeContent createCopy(NodeView entry, Map<String, String> layout) {
@@ -77,7 +111,9 @@ record EntryCopies(
       List<NodeView> unchanged =
           group.stream()
               .filter(copy -> getInitialHash(copy).equals(hashContent(copy)))
-              .sorted(Comparator.comparing(this::isInDeletedColumn))
+              .sorted(
+                  Comparator.comparing(this::isInDeletedColumn)
+                      .thenComparing(copy -> !copy.attributes().containsKey(RESIZED)))
               .toList();
       redundant.addAll(
           unchanged.subList(
@@ -133,7 +169,7 @@ record EntryCopies(
   private boolean hasCurrentSource(NodeView copy) {
     Id source = Id.parse(getSourceId(copy));
     try {
-      return source != null && getInitialHash(copy).equals(hashContent(nodeReader.apply(source)));
+      return source != null && getInitialHash(copy).equals(hashContent(nodes.getNode(source)));
     } catch (ArchiveUnavailableException | InvalidOperationException e) {
       return false; // The source is not fetched yet, or the copy was imported from another manual.
     }
@@ -152,7 +188,7 @@ record EntryCopies(
         if (sourceId == null) {
           break;
         }
-        NodeView source = nodeReader.apply(sourceId);
+        NodeView source = nodes.getNode(sourceId);
         String hash = hashContent(source);
         if (!hash.equals(getInitialHash(node)) && !hash.equals(hashContent(copy))) {
           return source;
@@ -242,10 +278,7 @@ record EntryCopies(
   /** Returns the subtree of {@code node}, with {@code attributes} on its root. */
   private NodeContent readContent(NodeView node, Map<String, String> attributes) {
     List<NodeContent> children =
-        childReader.apply(node).stream()
-            .map(nodeReader)
-            .map(child -> readContent(child, child.attributes()))
-            .toList();
+        readChildren(node).stream().map(child -> readContent(child, child.attributes())).toList();
     return new NodeContent(
         node.type(), node.label(), node.text(), attributes, node.marks(), children);
   }

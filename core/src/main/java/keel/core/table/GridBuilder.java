@@ -169,7 +169,7 @@ final class GridBuilder {
    * A list that was written for another last column still applies if it has narrowed the cell
    * further, or if both have widened it and the list has done so further.
    */
-  private Set<String> findNamedColumns(SourceEntry entry) {
+  Set<String> findNamedColumns(SourceEntry entry) {
     Set<String> named = entry.getNamedColumns();
     if (!named.isEmpty() || !entry.hasColumnSpan()) {
       return named;

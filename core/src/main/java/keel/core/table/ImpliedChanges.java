@@ -2,6 +2,7 @@ package keel.core.table;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import keel.core.DocumentView;
 import keel.core.Id;
 import keel.core.NodeView;
@@ -14,6 +15,14 @@ public final class ImpliedChanges {
   /** Returns whether an entry with the attribute {@code name} can need such changes. */
   public static boolean isMergeAttribute(String name) {
     return name.equals(SpanIds.SPAN) || name.equals(TableAttributes.COPY_OF);
+  }
+
+  /**
+   * Returns whether a change of the attribute {@code name} changes the content or the size of a
+   * cell.
+   */
+  public static boolean changesCell(String name) {
+    return !name.startsWith(TableAttributes.PREFIX) || name.startsWith(SpanIds.COLUMNS);
   }
 
   /** Returns what must precede {@code operation}, which changes the subtree of {@code entryId}. */
@@ -36,27 +45,54 @@ public final class ImpliedChanges {
           : new SpanRows(source.rows, entry, rowIndex)
               .translateMoreRows(TableAttributes.parseNumber(set.value()));
     }
-    List<NodeView> copies =
-        EntryCopies.isCopy(entry)
-            ? document.getChildren(row).stream()
-                .map(document::getNode)
-                .filter(EntryCopies::isCopy)
-                .toList()
-            : List.of();
-    if (copies.size() < 2) {
+    if (!EntryCopies.isCopy(entry)) {
       return List.of();
     }
     EntryCopies rules = new EntryCopies(document, TableSource.findTable(document, group));
+    // JSON Lines would keep the former value of a copy that only the grid omits.
+    return Stream.concat(
+            listCopiesInRow(rules, entry, document.getNode(row)).stream(),
+            listCopiesBelow(rules, entry, document.getNode(row), group).stream())
+        .filter(copy -> !copy.id().equals(entryId))
+        .<Operation>map(copy -> new Operation.Delete(copy.id()))
+        .toList();
+  }
+
+  /** Returns the omitted copies that {@code entry} covers in the rows after its own. */
+  private static List<NodeView> listCopiesBelow(
+      EntryCopies rules, NodeView entry, NodeView row, Id group) {
+    String spanId = SpanIds.getSpanId(entry);
+    String insertedIn = SpanRows.INSERTED_IN + spanId;
+    if (!row.attributes().containsKey(insertedIn)) {
+      return List.of();
+    }
+    List<NodeView> covered = new ArrayList<>();
+    List<NodeView> rowsAbove = new ArrayList<>(List.of(row));
+    List<Id> siblings = rules.nodes().getChildren(group);
+    for (int index = siblings.indexOf(row.id()) + 1;
+        index < siblings.size() && rowsAbove.getFirst().attributes().containsKey(insertedIn);
+        index++) {
+      NodeView below = rules.nodes().getNode(siblings.get(index));
+      rules.readChildren(below).stream()
+          .filter(
+              copy ->
+                  EntryCopies.isCopy(copy)
+                      && SpanIds.getSpanId(copy).equals(spanId)
+                      && rules.isCoveredFromAbove(copy, below, rowsAbove.stream()))
+          .forEach(covered::add);
+      rowsAbove.addFirst(below);
+    }
+    return covered;
+  }
+
+  private static List<NodeView> listCopiesInRow(EntryCopies rules, NodeView entry, NodeView row) {
+    List<NodeView> copies = rules.readChildren(row).stream().filter(EntryCopies::isCopy).toList();
     List<NodeView> ordered = new ArrayList<>(copies);
     // A column's deletion marks it first, after which the grid could prefer another copy.
     if (rules.isInDeletedColumn(entry) && ordered.remove(entry)) {
       ordered.addFirst(entry);
     }
-    // JSON Lines would keep the former value of a copy that only the grid omits.
-    return rules.listRedundantCopies(ordered).stream()
-        .filter(copy -> !copy.id().equals(entryId))
-        .<Operation>map(copy -> new Operation.Delete(copy.id()))
-        .toList();
+    return rules.listRedundantCopies(ordered);
   }
 
   /**

@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import keel.core.DocumentView;
 import keel.core.Id;
@@ -22,12 +21,6 @@ import keel.core.table.TableSource.SourceRow;
  * them while they were deleted. An entry is divided around the rows that were inserted meanwhile.
  */
 public final class RestoredSpans {
-  /**
-   * On a row, followed by a span id: whether the span continues from the previous row. A row insert
-   * into a deleted span writes "false" and a restore "true", so they conflict if concurrent.
-   */
-  private static final String CONTINUES = TableAttributes.PREFIX + "continues-merged-cell-";
-
   private final TableSource source;
   private final Grid grid;
 
@@ -67,46 +60,12 @@ public final class RestoredSpans {
                           .planDivideCell(entry.id(), rows.getFirst(), _ -> false, () -> rows)
                           .forEach(applier));
               RestoredSpans result = new RestoredSpans(document, table);
-              result.markCoveredRows(spans).forEach(applier);
+              spans.forEach(entry -> UncoveredSlots.listPins(entry).forEach(applier));
               spans.stream()
                   .filter(result::mayLackRow)
                   .forEach(entry -> incomplete.add(entry.id()));
             });
     return incomplete;
-  }
-
-  /** Returns the changes for an insert at {@code rowIndex}, one for each deleted span across it. */
-  static List<Operation> markDividedSpans(List<SourceRow> rows, int rowIndex) {
-    if (rowIndex == rows.size()) {
-      return List.of();
-    }
-    NodeView nextRow = rows.get(rowIndex).node();
-    return SpanRows.streamSpanIds(nextRow)
-        .filter(
-            spanId ->
-                rows.stream()
-                    .flatMap(row -> row.entries().stream())
-                    .noneMatch(entry -> SpanIds.listSpanIds(entry.node()).contains(spanId)))
-        .<Operation>map(
-            spanId -> new Operation.SetAttribute(nextRow.id(), CONTINUES + spanId, "false"))
-        .toList();
-  }
-
-  /** Returns the changes of the rows that {@code spans} and their copies cover after their own. */
-  private List<Operation> markCoveredRows(List<NodeView> spans) {
-    Set<String> spanIds = spans.stream().map(SpanIds::getSpanId).collect(Collectors.toSet());
-    List<Operation> changes = new ArrayList<>();
-    for (int rowIndex = 0; rowIndex < grid.rows().size(); rowIndex++) {
-      for (Grid.Cell cell : grid.rows().get(rowIndex).cells()) {
-        for (Grid.Row row : grid.rows().subList(rowIndex + 1, rowIndex + cell.rowSpan())) {
-          String spanId = SpanIds.getSpanId(cell.entries().getFirst());
-          if (spanIds.contains(spanId)) {
-            changes.add(new Operation.SetAttribute(row.node().id(), CONTINUES + spanId, "true"));
-          }
-        }
-      }
-    }
-    return changes;
   }
 
   private static Map<Id, List<NodeView>> groupSpansByTable(

@@ -2,6 +2,7 @@ package keel.core.table;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -26,7 +27,7 @@ public final class RowCopies {
 
   private final NodeSource nodes;
   private final Node node;
-  private final Node table;
+  private final StoredTable table;
   private final NodeView entry;
   private final List<NodeView> entries;
   private final EntryCopies copies;
@@ -34,18 +35,23 @@ public final class RowCopies {
   RowCopies(NodeSource nodes, Node node) {
     this.nodes = nodes;
     this.node = node;
-    Node row = nodes.getOwner(node.placement);
-    Node table = row;
-    for (Node parent = nodes.getParent(row);
-        parent != null && (table.id == row.id || TableSource.GROUP_TYPES.contains(table.type));
-        parent = nodes.getParent(parent)) {
-      table = parent;
-    }
-    this.table = table;
+    table = new StoredTable(nodes, node);
     entry = NodeViews.createView(nodes, node);
-    entries = listChildren(NodeViews.createView(nodes, row)).stream().map(this::readNode).toList();
-    copies =
-        new EntryCopies(this::readNode, this::listChildren, NodeViews.createView(nodes, table));
+    copies = new EntryCopies(table, NodeViews.createView(nodes, table.table));
+    entries = readEntries(table.row);
+  }
+
+  private boolean isOmitted() {
+    return copies.listRedundantCopies(entries).contains(entry)
+        || copies.isCoveredFromAbove(
+            entry, NodeViews.createView(nodes, table.row), streamRowsAbove());
+  }
+
+  private Stream<NodeView> streamRowsAbove() {
+    return Stream.iterate(
+            table.row, Objects::nonNull, row -> ChildLists.findListedSibling(nodes, row, -1))
+        .skip(1)
+        .map(row -> NodeViews.createView(nodes, row));
   }
 
   /** Returns whether {@code node} is a visible copy of a merged entry. Reads no other node. */
@@ -68,8 +74,7 @@ public final class RowCopies {
         depth < MAX_DEPTH && ancestor != null && ancestor.state.isVisible();
         depth++) {
       if (isVisibleCopy(ancestor)) {
-        RowCopies row = new RowCopies(nodes, ancestor);
-        return row.copies.listRedundantCopies(row.entries).contains(row.entry);
+        return new RowCopies(nodes, ancestor).isOmitted();
       }
       ancestor = nodes.getParent(ancestor);
     }
@@ -92,13 +97,13 @@ public final class RowCopies {
   /** Returns a side for the shown copy, and one for the deletion of the column that it retains. */
   private List<Conflict.Side> listRetainedColumnSides() {
     if (!copies.isInDeletedColumn(entry)
-        || (entry.text().isEmpty() && listChildren(entry).isEmpty())
-        || copies.listRedundantCopies(entries).contains(entry)) {
+        || (entry.text().isEmpty() && table.getChildren(entry.id()).isEmpty())
+        || isOmitted()) {
       return List.of();
     }
     String name = TableAttributes.DELETED + entry.attributes().get(TableAttributes.COLUMN);
     Entry.Value deletion =
-        table.getValues(EntryKind.ATTRIBUTE).stream()
+        table.table.getValues(EntryKind.ATTRIBUTE).stream()
             .filter(value -> value.name().equals(name))
             .findFirst()
             .orElseThrow();
@@ -135,14 +140,14 @@ public final class RowCopies {
   private List<Conflict.Side> listOutdatedCopySides(Predicate<Node> hasLateEdit) {
     NodeView source = copies.findChangedSource(entry);
     if (source == null) {
-      source = findChangedCopyAbove(nodes.getOwner(node.placement));
+      source = findChangedCopyAbove();
     }
     if (source == null && isAtMovedRow(nodes, node)) {
       source = findChangedSiblingCopy();
     }
     if (source == null
         || !copies.listCompetingCopies(entry, entries).isEmpty()
-        || copies.listRedundantCopies(entries).contains(entry)
+        || isOmitted()
         || matchesInSubtree(source, hasLateEdit)) {
       return List.of();
     }
@@ -155,20 +160,17 @@ public final class RowCopies {
    * Another deleter, who had inserted rows into the span, has copied the same source into the first
    * of those.
    */
-  private @Nullable NodeView findChangedCopyAbove(Node row) {
+  private @Nullable NodeView findChangedCopyAbove() {
     String insertedIn = SpanRows.INSERTED_IN + SpanIds.getSpanId(entry);
-    for (Node above = ChildLists.findListedSibling(nodes, row, -1);
-        above != null && NodeViews.getAttributes(above).containsKey(insertedIn);
-        above = ChildLists.findListedSibling(nodes, above, -1)) {
-      for (Id id : listChildren(NodeViews.createView(nodes, above))) {
-        NodeView other = readNode(id);
-        if (EntryCopies.getSourceId(other).equals(EntryCopies.getSourceId(entry))
-            && !copies.hashContent(other).equals(copies.hashContent(entry))) {
-          return other;
-        }
-      }
-    }
-    return null;
+    return streamRowsAbove()
+        .takeWhile(above -> above.attributes().containsKey(insertedIn))
+        .flatMap(above -> copies.readChildren(above).stream())
+        .filter(
+            other ->
+                EntryCopies.getSourceId(other).equals(EntryCopies.getSourceId(entry))
+                    && !copies.hashContent(other).equals(copies.hashContent(entry)))
+        .findFirst()
+        .orElse(null);
   }
 
   /** Returns whether {@code node} is a visible copy that has changed since its creation. */
@@ -184,7 +186,8 @@ public final class RowCopies {
 
   /**
    * Returns a side for the shown copy {@code node} and one for a row that lacks its value: one
-   * author copied the entry for the remaining rows into a row that another moved away.
+   * author copied the entry for the remaining rows into a row that another moved to another group.
+   * {@link UncoveredSlots} reads only one group.
    */
   private List<Conflict.Side> listUncoveredRowSides() {
     if (!isAtMovedRow(nodes, node)) {
@@ -196,6 +199,8 @@ public final class RowCopies {
     }
     Id uncovered = findUncoveredRow();
     return uncovered == null
+            || Objects.equals(
+                table.getNode(uncovered).parent(), NodeViews.createView(nodes, table.row).parent())
         ? List.of()
         : List.of(
             new Conflict.Side(Conflict.Action.EDIT, entry.id(), null, entry.id()),
@@ -203,7 +208,7 @@ public final class RowCopies {
   }
 
   /** A move puts its copies into the moved row, or into the row after that. */
-  private static boolean isAtMovedRow(NodeSource nodes, Node copy) {
+  static boolean isAtMovedRow(NodeSource nodes, Node copy) {
     Node row = nodes.getOwner(copy.placement);
     return hasAttribute(row, SpanRows.MOVED::equals)
         || (nodes.getParent(row) != null
@@ -225,8 +230,7 @@ public final class RowCopies {
   private @Nullable NodeView findChangedSiblingCopy() {
     String currentHash = copies.hashContent(entry);
     for (Node row : listSpanRows()) {
-      for (Id id : listChildren(NodeViews.createView(nodes, row))) {
-        NodeView other = readNode(id);
+      for (NodeView other : readEntries(row)) {
         if (EntryCopies.isCopy(other) && hasSameSpan(other)) {
           String hash = copies.hashContent(other);
           if (!hash.equals(currentHash)
@@ -247,16 +251,12 @@ public final class RowCopies {
       NodeView view = NodeViews.createView(nodes, row);
       Node above = ChildLists.findListedSibling(nodes, row, -1);
       if ((above == null || above.id != previousId)
-          && listChildren(view).stream()
-              .map(this::readNode)
+          && readEntries(row).stream()
               .noneMatch(
                   other ->
                       hasSameSpan(other)
                           || column.equals(other.attributes().get(TableAttributes.COLUMN)))
-          && (above == null
-              || listChildren(NodeViews.createView(nodes, above)).stream()
-                  .map(this::readNode)
-                  .noneMatch(this::hasSameSpan))) {
+          && (above == null || readEntries(above).stream().noneMatch(this::hasSameSpan))) {
         return view.id();
       }
       previousId = row.id;
@@ -270,10 +270,7 @@ public final class RowCopies {
 
   /** Returns the visible rows that name the span, in the groups of the entry and of its source. */
   private List<Node> listSpanRows() {
-    String spanId = SpanIds.getSpanId(entry);
-    String pinInfix = "-" + spanId + "-";
-    String insertedIn = SpanRows.INSERTED_IN + spanId;
-    Predicate<String> namesSpan = name -> name.contains(pinInfix) || name.equals(insertedIn);
+    Predicate<String> namesSpan = SpanRows.createNameFilter(SpanIds.getSpanId(entry));
     List<Node> rows = new ArrayList<>();
     long previousGroupId = PackedIds.NONE;
     for (String entryId : List.of(entry.id().toString(), EntryCopies.getSourceId(entry))) {
@@ -294,8 +291,8 @@ public final class RowCopies {
   /** Returns the visible parent of the row of {@code entryId}, or null. */
   private @Nullable Node findGroup(@Nullable Id entryId) {
     try {
-      Id rowId = entryId == null ? null : readNode(entryId).parent();
-      Id groupId = rowId == null ? null : readNode(rowId).parent();
+      Id rowId = entryId == null ? null : table.getNode(entryId).parent();
+      Id groupId = rowId == null ? null : table.getNode(rowId).parent();
       return groupId == null ? null : nodes.findVisibleNode(nodes.sites.pack(groupId));
     } catch (ArchiveUnavailableException | InvalidOperationException e) {
       return null; // The source is not fetched yet, or the copy was imported from another manual.
@@ -304,22 +301,10 @@ public final class RowCopies {
 
   private boolean matchesInSubtree(NodeView root, Predicate<Node> test) {
     return test.test(nodes.getNode(nodes.sites.pack(root.id())))
-        || listChildren(root).stream().anyMatch(child -> matchesInSubtree(readNode(child), test));
+        || copies.readChildren(root).stream().anyMatch(child -> matchesInSubtree(child, test));
   }
 
-  private NodeView readNode(Id id) {
-    Node node = nodes.sites.findIndex(id.site()) < 0 ? null : nodes.findNode(nodes.sites.pack(id));
-    if (node == null) {
-      throw new InvalidOperationException(
-          InvalidOperationException.Code.UNKNOWN_NODE, "this peer has no node " + id);
-    }
-    return NodeViews.createView(nodes, node);
-  }
-
-  private List<Id> listChildren(NodeView parent) {
-    return ChildLists.listRestorableChildren(nodes, nodes.getNode(nodes.sites.pack(parent.id())))
-        .longStream()
-        .mapToObj(nodes.sites::unpack)
-        .toList();
+  private List<NodeView> readEntries(Node row) {
+    return copies.readChildren(NodeViews.createView(nodes, row));
   }
 }

@@ -33,7 +33,22 @@ final class SpanIds {
    */
   static final String COPY_COLUMNS = TableAttributes.PREFIX + "copy-columns-";
 
+  /**
+   * On an entry, followed by a column id: a resize has removed that column, whose {@link #SPANS}
+   * has the span.
+   */
+  static final String EXCLUDED = TableAttributes.PREFIX + "excluded-";
+
   private SpanIds() {}
+
+  /**
+   * Returns whether {@code column} was inserted or moved into the span of {@code entry}, and not
+   * removed since.
+   */
+  static boolean isNamedByColumn(NodeView entry, NodeView table, String column) {
+    return !entry.attributes().containsKey(EXCLUDED + column)
+        && parseIds(table.attributes().get(SPANS + column)).contains(getSpanId(entry));
+  }
 
   static boolean hasSpanId(NodeView entry) {
     return entry.attributes().containsKey(SPAN);

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -81,19 +82,11 @@ final class SpanRows {
     return Stream.of(MERGED, SPANNED_BY, INSERTED_IN).anyMatch(prefix -> hasPrefix(row, prefix));
   }
 
-  /** Returns the ids of the spans that {@code row} was pinned to or inserted into. */
-  static Stream<String> streamSpanIds(NodeView row) {
-    return row.attributes().keySet().stream()
-        .<String>mapMulti(
-            (name, spanIds) -> {
-              Matcher pin = PIN_NAME.matcher(name);
-              if (pin.matches()) {
-                spanIds.accept(pin.group(1));
-              } else if (name.startsWith(INSERTED_IN) && !name.equals(INSERTED_IN_NONE)) {
-                spanIds.accept(name.substring(INSERTED_IN.length()));
-              }
-            })
-        .distinct();
+  /** Returns a test for the attribute names by which a row names the span {@code spanId}. */
+  static Predicate<String> createNameFilter(String spanId) {
+    String pinInfix = "-" + spanId + "-";
+    String insertedIn = INSERTED_IN + spanId;
+    return name -> name.contains(pinInfix) || name.equals(insertedIn);
   }
 
   static boolean hasPins(SourceRow row) {
@@ -123,8 +116,16 @@ final class SpanRows {
 
   /** Returns whether the attributes of the row at {@code index} assign it to the span. */
   boolean isNamedByRow(int index) {
-    String merged = getAttributes(index).get(currentKey.formatName(MERGED));
-    return merged == null ? hasPin(index, currentKey) || isInserted(index) : merged.equals("true");
+    return isNamedByRow(entry, rows.get(index).node());
+  }
+
+  static boolean isNamedByRow(NodeView entry, NodeView row) {
+    PinKey key = getCurrentKey(entry);
+    String merged = row.attributes().get(key.formatName(MERGED));
+    return merged == null
+        ? row.attributes().containsKey(key.formatName(SPANNED_BY))
+            || isInserted(row, SpanIds.listSpanIds(entry))
+        : merged.equals("true");
   }
 
   /** Returns the pins of the covered rows. That of the entry is last, and puts them into effect. */
@@ -168,6 +169,9 @@ final class SpanRows {
     int lastIndex = rowIndex + countRows();
     for (int index = rowIndex + 1; index < rows.size(); index++) {
       boolean isCovered = index < rowIndex + rowSpan;
+      if (!isCovered && hasCopy(index)) {
+        break; // The further rows belong to that cell.
+      }
       if (isCovered
           || index <= lastIndex
           || (!"false".equals(getAttributes(index).get(name))
@@ -278,7 +282,11 @@ final class SpanRows {
   }
 
   private boolean isInserted(int index) {
-    return spanIds.stream().anyMatch(id -> getAttributes(index).containsKey(INSERTED_IN + id));
+    return isInserted(rows.get(index).node(), spanIds);
+  }
+
+  private static boolean isInserted(NodeView row, List<String> spanIds) {
+    return spanIds.stream().anyMatch(id -> row.attributes().containsKey(INSERTED_IN + id));
   }
 
   private Map<String, String> getAttributes(int index) {

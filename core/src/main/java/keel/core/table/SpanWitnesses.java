@@ -2,7 +2,6 @@ package keel.core.table;
 
 import java.util.List;
 import java.util.function.LongPredicate;
-import java.util.stream.Stream;
 import keel.core.NodeView;
 import keel.core.Operation;
 import keel.core.state.Entry;
@@ -12,7 +11,7 @@ import keel.core.state.Entry;
  * that entry concurrently, a row or column loses its value, and a conflict says so.
  */
 public final class SpanWitnesses {
-  /** On a copy: a command may have separated it from its deleted source. */
+  /** On a copy: a command of format 3 may have separated it from its deleted source. */
   private static final String SEPARATED = TableAttributes.PREFIX + "separated";
 
   /**
@@ -35,15 +34,6 @@ public final class SpanWitnesses {
             && !isCovered.test(value.id());
   }
 
-  /** Returns the changes for a command that puts a row or column directly before {@code cells}. */
-  static List<Operation> markSeparatedCopies(Stream<Grid.Cell> cells) {
-    return cells
-        .flatMap(cell -> cell.entries().stream())
-        .filter(EntryCopies::isCopy)
-        .<Operation>map(copy -> new Operation.SetAttribute(copy.id(), SEPARATED, "true"))
-        .toList();
-  }
-
   /**
    * Adds what the deletion of the row or column {@code id} needs, which is not the first of {@code
    * cell}.
@@ -51,6 +41,7 @@ public final class SpanWitnesses {
   static void addRemoval(Grid.Cell cell, String id, List<Operation> pins, List<Operation> changes) {
     for (NodeView entry : cell.entries()) {
       pins.add(new Operation.SetAttribute(entry.id(), COVERS + id, "true"));
+      pins.addAll(UncoveredSlots.listPins(entry));
       changes.add(new Operation.SetAttribute(entry.id(), COVERS + id, null));
     }
   }

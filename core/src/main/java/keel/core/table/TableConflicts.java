@@ -28,15 +28,37 @@ public final class TableConflicts {
   public static boolean mayHaveConflict(Node node) {
     return RowCopies.isCopy(node)
         || (node.hasKind(EntryKind.ATTRIBUTE)
-            && RowCopies.hasAttribute(node, COLUMNS_CHANGED::equals));
+            && RowCopies.hasAttribute(
+                node,
+                name -> name.equals(COLUMNS_CHANGED) || name.equals(UncoveredSlots.CHANGED_SPAN)));
   }
 
   /** {@code hasLateEdit} tests whether a deleted node is listed as {@code edited_while_deleted}. */
   public static List<Conflict.Side> findSides(
       NodeSource nodes, Node node, Predicate<Node> hasLateEdit) {
-    if (RowCopies.isVisibleCopy(node)) {
-      return new RowCopies(nodes, node).findConflictSides(hasLateEdit);
+    if (!mayHaveConflict(node) || nodes.getParent(node) == null) {
+      return List.of();
     }
+    if (!TableSource.isEntry(node.type)) {
+      return findReferenceSides(nodes, node);
+    }
+    List<Conflict.Side> sides =
+        RowCopies.isCopy(node)
+            ? new RowCopies(nodes, node).findConflictSides(hasLateEdit)
+            : List.of();
+    if (!sides.isEmpty()) {
+      return sides;
+    }
+    Id row = UncoveredSlots.findRow(nodes, node);
+    Id entry = nodes.sites.unpack(node.id);
+    return row == null
+        ? FormatTwoResize.findSides(nodes, node)
+        : List.of(
+            new Conflict.Side(Conflict.Action.EDIT, entry, null, entry),
+            new Conflict.Side(Conflict.Action.MOVE, row, null, row));
+  }
+
+  private static List<Conflict.Side> findReferenceSides(NodeSource nodes, Node node) {
     for (Entry.Value value : node.getValues(EntryKind.ATTRIBUTE)) {
       if (value.name().equals(COLUMNS_CHANGED) && !value.isInitial()) {
         Id reference = nodes.sites.unpack(node.id);

@@ -150,6 +150,7 @@ final class TablePins {
     }
     if (entry.hasSpan() && changedEntries.contains(entry.node().id())) {
       operations.addAll(new SpanRows(source.rows, entry.node(), rowIndex).listPins());
+      operations.addAll(UncoveredSlots.listPins(entry.node()));
     }
   }
 

@@ -71,16 +71,7 @@ public final class TablePlanner {
                     && columnIndex < cell.columnIndex() + cell.columnSpan(),
             pins);
     pins.add(spans); // An undo keeps the column if someone has written in it.
-    List<Operation> operations = new ArrayList<>(List.of(setPosition(id, position)));
-    operations.addAll(markCopiesInColumns(List.of(columnIndex)));
-    return new TablePlan(List.copyOf(pins), operations);
-  }
-
-  private List<Operation> markCopiesInColumns(List<Integer> columnIndexes) {
-    return SpanWitnesses.markSeparatedCopies(
-        grid.rows().stream()
-            .flatMap(row -> row.cells().stream())
-            .filter(cell -> columnIndexes.contains(cell.columnIndex())));
+    return new TablePlan(List.copyOf(pins), List.of(setPosition(id, position)));
   }
 
   /** Lists the merged cells that cover {@code column}, and adds their pins to {@code pins}. */
@@ -91,6 +82,7 @@ public final class TablePlanner {
       for (Grid.Cell cell : grid.rows().get(rowIndex).cells()) {
         if (cell.columnSpan() > 1 && coversColumn.test(cell)) {
           pins.addAll(tablePins.pinColumns(rowIndex));
+          pins.addAll(UncoveredSlots.listPins(cell.entries().getFirst()));
           spanIds.addAll(SpanIds.listSpanIds(cell.entries().getFirst()));
         }
       }
@@ -123,8 +115,9 @@ public final class TablePlanner {
           continue;
         }
         SourceEntry entry = findEntry(rowIndex, cell.entries().getFirst());
-        Set<String> ids = new HashSet<>(entry.getNamedColumns());
-        if (entry.hasColumnSpan() && ids.addAll(listIds(columns))) {
+        Set<String> ids = entry.listColumns();
+        ids.addAll(listIds(columns));
+        if (entry.hasColumnSpan() && !ids.equals(entry.getNamedColumns())) {
           pins.addAll(tablePins.pinColumns(rowIndex));
           operations.addAll(entry.setColumns(ids));
         }
@@ -135,9 +128,6 @@ public final class TablePlanner {
           setColumnSpans(
               column.id(), cell -> ColumnMove.listColumns(grid, cell).contains(column), pins));
     }
-    operations.addAll(
-        markCopiesInColumns(
-            List.of(columnIndex, move.index() + (move.index() > columnIndex ? count : 0))));
     return new TablePlan(List.copyOf(pins), operations);
   }
 
@@ -148,9 +138,10 @@ public final class TablePlanner {
   public TablePlan planDeleteColumn(int columnIndex) {
     Grid.Column column = getColumn(columnIndex);
     List<Operation> operations = new ArrayList<>();
+    // It replaces no earlier deletion of a retained column, so its undo revives none.
     operations.add(
         new Operation.SetAttribute(
-            grid.table().id(), TableAttributes.DELETED + column.id(), "true"));
+            grid.table().id(), TableAttributes.DELETED + column.id(), "true", ""));
     Set<Id> changedEntries = new HashSet<>();
     for (int rowIndex = 0; rowIndex < grid.rows().size(); rowIndex++) {
       Grid.Row row = grid.rows().get(rowIndex);
@@ -189,7 +180,8 @@ public final class TablePlanner {
   public TablePlan planInsertRow(int rowIndex) {
     List<Grid.Row> rows = grid.rows();
     checkRange("rowIndex", rowIndex, 0, rows.size());
-    List<Operation> operations = new ArrayList<>();
+    List<Operation> pins =
+        new ArrayList<>(tablePins.isSpanned(rowIndex) ? tablePins.pinColumns(rowIndex) : List.of());
     Map<String, String> attributes = new TreeMap<>();
     boolean[] isCovered = new boolean[grid.columns().size()];
     for (int index = 0; index < rowIndex; index++) {
@@ -197,6 +189,7 @@ public final class TablePlanner {
         if (index + cell.rowSpan() > rowIndex) {
           SpanIds.listSpanIds(cell.entries().getFirst())
               .forEach(id -> attributes.put(SpanRows.INSERTED_IN + id, "true"));
+          pins.addAll(UncoveredSlots.listPins(cell.entries().getFirst()));
           Arrays.fill(isCovered, cell.columnIndex(), cell.columnIndex() + cell.columnSpan(), true);
         }
       }
@@ -224,15 +217,11 @@ public final class TablePlanner {
         rowIndex == rows.size()
             ? Position.LAST
             : source.getPositionBefore(rows.get(rowIndex).node());
-    operations.add(
-        new Operation.Insert(
-            group, position, new NodeContent("row", "", "", attributes, List.of(), entries)));
-    operations.addAll(
-        SpanWitnesses.markSeparatedCopies(
-            rows.stream().skip(rowIndex).limit(1).flatMap(row -> row.cells().stream())));
-    operations.addAll(RestoredSpans.markDividedSpans(source.rows, rowIndex));
     return new TablePlan(
-        tablePins.isSpanned(rowIndex) ? tablePins.pinColumns(rowIndex) : List.of(), operations);
+        pins,
+        List.of(
+            new Operation.Insert(
+                group, position, new NodeContent("row", "", "", attributes, List.of(), entries))));
   }
 
   /**
@@ -257,13 +246,14 @@ public final class TablePlanner {
     }
     operations.add(new Operation.Delete(rows.get(rowIndex).node().id()));
     boolean isInSpan = tablePins.isSpanned(rowIndex) || tablePins.isSpanned(rowIndex + 1);
-    Id row = rows.get(rowIndex).node().id();
     List<Operation> pins = pinOriginalColumns();
     pins.addAll(isInSpan ? tablePins.pinSpans(rowIndex) : List.of());
+    Id row = rows.get(rowIndex).node().id();
     for (int index = 0; index < rowIndex; index++) {
       for (Grid.Cell cell : rows.get(index).cells()) {
         if (index + cell.rowSpan() > rowIndex) {
           SpanWitnesses.addRemoval(cell, row.toString(), pins, operations);
+          pins.addAll(FormatTwoResize.listPins(cell.entries().getFirst(), row));
         }
       }
     }
@@ -368,12 +358,23 @@ public final class TablePlanner {
         findEntry(rowIndex, entry)
             .setColumns(listIds(grid.columns().subList(columnIndex, columnIndex + columnSpan))));
     operations.addAll(spanRows.setRowSpan(rowSpan));
+    if (EntryCopies.isCopy(entry)) {
+      operations.add(new Operation.SetAttribute(entry.id(), EntryCopies.RESIZED, "true"));
+    }
+    for (Grid.Column column : grid.columns()) {
+      if (!grid.columns().subList(columnIndex, columnIndex + columnSpan).contains(column)
+          && SpanIds.isNamedByColumn(entry, grid.table(), column.id())) {
+        operations.add(
+            new Operation.SetAttribute(entry.id(), SpanIds.EXCLUDED + column.id(), "true"));
+      }
+    }
     Set<Operation> pins =
         new LinkedHashSet<>(tablePins.pinRows(rowIndex, rowIndex + rowSpan, Set.of()));
     if (!SpanIds.hasSpanId(entry)) {
       pins.add(TablePins.pinSpanId(entry));
     }
     pins.addAll(spanRows.listPins());
+    pins.addAll(UncoveredSlots.listPins(entry));
     pins.addAll(pinOriginalColumns());
     return new TablePlan(List.copyOf(pins), operations);
   }
@@ -397,7 +398,11 @@ public final class TablePlanner {
     attributes.keySet().removeIf(name -> name.startsWith(SpanIds.COLUMNS));
     attributes.put(TableAttributes.COLUMN, columns.getFirst());
     attributes.put(TableAttributes.LAST_COLUMN, lastColumn);
-    attributes.put(SpanIds.COLUMNS + lastColumn, SpanIds.formatIds(columns));
+    // A deleted column may be restored.
+    Set<String> namedColumns = entry.listColumns();
+    namedColumns.retainAll(listIds(hiddenColumns));
+    namedColumns.addAll(columns);
+    attributes.put(SpanIds.COLUMNS + lastColumn, SpanIds.formatIds(namedColumns));
     attributes.put(SpanRows.getPinName(entry.node()), "true");
     return new Operation.Insert(
         row, Position.LAST, source.copies.createCopy(entry.node(), attributes));

@@ -50,6 +50,22 @@ final class TableSource {
           node.attributes().getOrDefault(SpanIds.COLUMNS + lastColumn, copyColumns));
     }
 
+    /**
+     * Returns the named columns, or else the first, the last and the original ones between them.
+     */
+    Set<String> listColumns() {
+      Set<String> ids = new HashSet<>(getNamedColumns());
+      if (ids.isEmpty()) {
+        ids.addAll(List.of(column, lastColumn));
+        for (int number = getNumber(column);
+            0 < number && number < getNumber(lastColumn);
+            number++) {
+          ids.add(Integer.toString(number));
+        }
+      }
+      return ids;
+    }
+
     List<Operation> setColumns(Collection<String> ids) {
       String value = SpanIds.formatIds(ids);
       Operation own = new Operation.SetAttribute(node.id(), SpanIds.COLUMNS + lastColumn, value);
@@ -75,7 +91,7 @@ final class TableSource {
   /** By column number. */
   private final Map<Integer, NodeView> colspecs = new HashMap<>();
 
-  private final DocumentView document;
+  private final TableNodes document;
   private final Map<String, Integer> numbersByName = new HashMap<>();
   private final Map<String, Map<String, String>> spanspecs = new HashMap<>();
 
@@ -86,6 +102,10 @@ final class TableSource {
   private int readRowCount;
 
   TableSource(DocumentView document, Id id) {
+    this(new TableNodes.OfDocument(document), id);
+  }
+
+  TableSource(TableNodes document, Id id) {
     this.document = document;
     table = document.getNode(id);
     copies = new EntryCopies(document, table);
@@ -190,6 +210,13 @@ final class TableSource {
     nodes.removeAll(
         copies.listRedundantCopies(
             nodes.stream().filter(node -> !hiddenNodes.contains(node.id())).toList()));
+    if (document.getRules().compareTo(MergeRules.FORMAT_4) >= 0) {
+      nodes.removeIf(
+          node ->
+              EntryCopies.isCopy(node)
+                  && copies.isCoveredFromAbove(
+                      node, row, rows.reversed().stream().map(SourceRow::node)));
+    }
     // A row with an entry for every column was written without knowledge of a span above it.
     boolean isComplete =
         nodes.stream()

@@ -271,14 +271,6 @@ class KnownTreeFaultsTest {
 
   @Test
   @ExpectedToFail(
-      value = "each deleter copies the cell into another row",
-      withExceptions = AssertionError.class)
-  void twoDeletionsDivideNoMergedCell() {
-    checkSeeds(WorkloadType.TABLES, 12013964, 20020109, 30040657);
-  }
-
-  @Test
-  @ExpectedToFail(
       value = "concurrent edits have changed the entries of the undone edit",
       withExceptions = AssertionError.class)
   void redoAndItsUndoRestoreTheirStates() {

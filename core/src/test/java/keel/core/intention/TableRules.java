@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import keel.core.Conflict;
 import keel.core.Id;
+import keel.core.NodeState;
 import keel.core.NodeView;
 import keel.core.intention.Action.Kind;
 import keel.core.table.Grid;
@@ -29,6 +30,7 @@ final class TableRules {
   void checkAll() {
     checkSlots();
     checkSpans();
+    checkSpansAreComplete();
     for (View view : history.listEarlierViews(merged)) {
       view.words.stream().filter(word -> !merged.showsWord(word)).forEach(this::checkHiddenValue);
       checkOrder("changed row order", listRows(view), listRows(merged));
@@ -85,6 +87,43 @@ final class TableRules {
     for (List<Object> pair : listCoverage(merged)) {
       if (!authored.contains(pair)) {
         throw new Violation("span over another row or column", pair.toString());
+      }
+    }
+  }
+
+  /**
+   * No row or column has a missing cell where an author saw a merged value, unless a resize has
+   * excluded it or a conflict is listed.
+   */
+  private void checkSpansAreComplete() {
+    if (history.isListed(merged, conflict -> conflict.kind() != Conflict.Kind.CONCURRENT_TEXT)) {
+      return;
+    }
+    Set<List<Object>> expected = new HashSet<>();
+    history.listEarlierViews(merged).forEach(view -> expected.addAll(listCoverage(view)));
+    for (Action action : history.listActions(merged)) {
+      if (action.getOriginal().kind() == Kind.SPAN) {
+        Id resized = findOriginal(action.after(), action.node());
+        Set<List<Object>> covered = listCoverage(action.after());
+        expected.removeIf(
+            pair ->
+                pair.getFirst().equals(resized)
+                    && (action.kind() == Kind.UNDO || !covered.contains(pair)));
+      }
+    }
+    for (String value : merged.words) {
+      Id original = findOriginal(merged, merged.getWordPath(value).getFirst());
+      for (Grid.Row row : merged.grid.rows()) {
+        for (Grid.Cell cell : row.cells()) {
+          Grid.Column column = merged.grid.columns().get(cell.columnIndex());
+          if (cell.entries().isEmpty()
+              && !column.isRetained()
+              && row.node().state() == NodeState.LIVE
+              && expected.contains(List.of(original, row.node().id()))
+              && expected.contains(List.of(original, column.id()))) {
+            throw new Violation("slot without its merged value", value);
+          }
+        }
       }
     }
   }

@@ -3,18 +3,30 @@ package keel.core.intention;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import keel.core.intention.IntentionChecker.WorkloadType;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Rare histories of the {@code tables} workload. */
+/** Rare histories of the {@code tables} and {@code spans} workloads. */
 class TableSeedsTest {
   @ParameterizedTest
   @ValueSource(longs = {20000950, 20046744, 30025692})
   void deletionOfAMergedCellKeepsItsColumns(long seed) {
-    assertNoViolation(seed);
+    assertNoViolation(WorkloadType.TABLES, seed);
   }
 
-  private static void assertNoViolation(long seed) {
-    assertThat(IntentionChecker.checkHistories(WorkloadType.TABLES, seed, 1).failures()).isEmpty();
+  @ParameterizedTest
+  @ValueSource(longs = {12013964, 20020109, 30040657})
+  void twoDeletionsDivideNoMergedCell(long seed) {
+    assertNoViolation(WorkloadType.TABLES, seed);
+  }
+
+  @Test
+  void undoneSecondDeletionOfAColumnRevivesNoFirst() {
+    assertNoViolation(WorkloadType.SPANS, 70017031);
+  }
+
+  private static void assertNoViolation(WorkloadType type, long seed) {
+    assertThat(IntentionChecker.checkHistories(type, seed, 1).failures()).isEmpty();
   }
 }

@@ -14,6 +14,7 @@ import keel.core.InvalidOperationException;
 import keel.core.NodeContent;
 import keel.core.NodeState;
 import keel.core.NodeView;
+import keel.core.Operation;
 import keel.core.intention.Action.Kind;
 import keel.core.table.Grid;
 import keel.core.table.TablePlan;
@@ -196,8 +197,16 @@ class TableWorkload extends Workload {
       history.perform(author, Kind.PIN, author.view.root, "", List.of(plan.pins()));
     }
     if (!plan.changes().isEmpty()) {
-      Action action =
-          history.perform(author, kind, author.view.root, description, List.of(plan.changes()));
+      // The first change of a resize names its entry.
+      Id node =
+          kind == Kind.SPAN
+              ? plan.changes().stream()
+                  .filter(Operation.SetAttribute.class::isInstance)
+                  .map(change -> ((Operation.SetAttribute) change).node())
+                  .findFirst()
+                  .orElseThrow()
+              : author.view.root;
+      Action action = history.perform(author, kind, node, description, List.of(plan.changes()));
       if (kind != Kind.DELETE) {
         checkEqual("local table command", List.of(), action.listRemovedWords());
       }

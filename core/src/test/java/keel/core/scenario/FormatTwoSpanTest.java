@@ -135,11 +135,15 @@ class FormatTwoSpanTest {
         : cell.entries().getFirst().text();
   }
 
-  private static void assertMerge(Consumer<Peer> earlier, Consumer<Peer> current, String expected) {
+  private static void assertMerge(
+      Consumer<Peer> earlier,
+      Consumer<Peer> current,
+      String expected,
+      String... expectedConflicts) {
     new Scenario(FormatTwoSpanTest::insertTable)
         .editOffline(earlier)
         .editOffline(current)
-        .assertConflicts()
+        .assertConflicts(expectedConflicts)
         .forEachOutcome(peers -> assertThat(describeSpan(peers.getFirst())).isEqualTo(expected));
   }
 
@@ -207,6 +211,12 @@ class FormatTwoSpanTest {
   }
 
   @Test
+  void reducedCountThatIncludesADeletedRowIsListed() {
+    assertMerge(setMoreRows(1), deleteRow(2), "bolt stud B C", "concurrent_split:_");
+    assertMerge(setMoreRows(1), deleteRow(3), "bolt nut B C");
+  }
+
+  @Test
   void copyFollowsTheCommandsOnItsSource() {
     assertMerge(FormatTwo::deleteFirstRow, deleteRow(1), "nut stud B C");
     assertMerge(FormatTwo::deleteFirstRow, deleteRow(3), "nut B C");
@@ -238,7 +248,11 @@ class FormatTwoSpanTest {
     assertMerge(peer -> FormatTwo.setLastColumn(peer, 4), setSpans(2, 2), "bolt nut B C D");
     assertMerge(peer -> FormatTwo.setLastColumn(peer, 4), setSpans(2, 1), "bolt nut B");
     assertMerge(peer -> FormatTwo.insertColumn(peer, "2.5"), setSpans(2, 3), "bolt nut B _ C D");
-    assertMerge(peer -> FormatTwo.insertColumn(peer, "3.5"), setSpans(2, 3), "bolt nut B C");
+    assertMerge(
+        peer -> FormatTwo.insertColumn(peer, "3.5"),
+        setSpans(2, 3),
+        "bolt nut B C",
+        "concurrent_split:_");
   }
 
   @Test

@@ -132,10 +132,31 @@ class MergedCellTest {
 
   @Test
   void newSpanDoesNotCoverAConcurrentlyMovedColumn() {
-    assertMerge(
-        peer -> applyPlan(peer, planner -> planner.planSetSpans(0, 0, 1, 2)),
-        peer -> applyPlan(peer, planner -> planner.planMoveColumns(2, 1, 1)),
-        "title _ _|bolt x 50[3x1]|nut y|stud z|pin _ _");
+    new Scenario(MergedCellTest::insertTable)
+        .editOffline(peer -> applyPlan(peer, planner -> planner.planSetSpans(0, 0, 1, 2)))
+        .editOffline(peer -> applyPlan(peer, planner -> planner.planMoveColumns(2, 1, 1)))
+        .assertConflicts("concurrent_split:_")
+        .forEachOutcome(
+            peers ->
+                peers.forEach(
+                    peer ->
+                        assertThat(renderGrid(peer))
+                            .isEqualTo("title _ _|bolt x 50[3x1]|nut y|stud z|pin _ _")));
+  }
+
+  @Test
+  void equalCopiesInAnInsertedRowAndTheNextAreOneCell() {
+    Consumer<Peer> insertRow = peer -> applyPlan(peer, planner -> planner.planInsertRow(2));
+    String expected = "title _ _|_ 50[3x1] _|nut y|stud z|pin _ _";
+    assertMerge(deleteRow(1), insertRow.andThen(deleteRow(1)), expected)
+        .forEachOutcome(
+            peers -> {
+              Peer peer = peers.getFirst();
+              typeInCell(peer, 1, 1, "55");
+              assertThat(renderGrid(peer)).isEqualTo(expected.replace("50", "55"));
+              assertThat(peer.renderTree()).doesNotContain("50");
+              assertThat(peer.describeConflicts()).isEmpty();
+            });
   }
 
   @Test
@@ -255,21 +276,45 @@ class MergedCellTest {
   @Test
   void undoneDeletionThatLeavesASlotWithoutItsValueIsListed() {
     assertUndoRaceIsListed(
-        planner -> planner.planDeleteColumn(1), planner -> planner.planInsertColumn(1));
+        "concurrent_split",
+        planner -> planner.planDeleteColumn(1),
+        planner -> planner.planInsertColumn(1));
     assertUndoRaceIsListed(
-        planner -> planner.planDeleteColumn(1), planner -> planner.planMoveColumns(1, 1, 0));
+        "concurrent_split",
+        planner -> planner.planDeleteColumn(1),
+        planner -> planner.planMoveColumns(1, 1, 0));
     assertUndoRaceIsListed(
-        planner -> planner.planDeleteColumn(2), planner -> planner.planDeleteColumn(1));
+        "edited_while_deleted",
+        planner -> planner.planDeleteColumn(2),
+        planner -> planner.planDeleteColumn(1));
     assertUndoRaceIsListed(
-        planner -> planner.planDeleteRow(0), planner -> planner.planInsertRow(0));
-    assertUndoRaceIsListed(
-        planner -> planner.planDeleteRow(1), planner -> planner.planDeleteRow(0));
+        "edited_while_deleted",
+        planner -> planner.planDeleteRow(1),
+        planner -> planner.planDeleteRow(0));
+  }
+
+  @Test
+  void undoneDeletionOfTheFirstRowFollowsARowThatWasInsertedFirst() {
+    Peer peer =
+        mergeUndoRace(planner -> planner.planDeleteRow(0), planner -> planner.planInsertRow(0));
+    assertThat(renderGrid(peer)).isEqualTo("_ _ _|a 80[2x2]|b");
+    assertThat(peer.describeConflicts()).isEmpty();
+  }
+
+  private static void assertUndoRaceIsListed(
+      String expectedKind,
+      Function<TablePlanner, TablePlan> deletion,
+      Function<TablePlanner, TablePlan> command) {
+    Peer peer = mergeUndoRace(deletion, command);
+    assertThat(peer.describeConflicts()).containsExactly(expectedKind + ":_");
+    assertThat(peer.document.getNode(peer.document.listConflicts().getFirst().node()).text())
+        .isEqualTo("80");
   }
 
   /**
    * Both peers see {@code deletion} in a cell of 2x2 slots. Its undo races with {@code command}.
    */
-  private static void assertUndoRaceIsListed(
+  private static Peer mergeUndoRace(
       Function<TablePlanner, TablePlan> deletion, Function<TablePlanner, TablePlan> command) {
     List<Peer> peers = List.of(new Peer(Map.of(), 0), new Peer(Map.of(), 1));
     Peer peer = peers.getFirst();
@@ -282,8 +327,6 @@ class MergedCellTest {
     applyPlan(peers.getLast(), command);
     peer.undoEdit(edit);
     Peer.synchronize(peers);
-    assertThat(peer.describeConflicts()).containsExactly("edited_while_deleted:_");
-    assertThat(peer.document.getNode(peer.document.listConflicts().getFirst().node()).text())
-        .isEqualTo("80");
+    return peer;
   }
 }
