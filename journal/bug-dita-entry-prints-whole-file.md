@@ -10,5 +10,8 @@
   `entryOfAnEarlierImportPrintsOnlyTheTopicThatItNames`, but removed a topic whose own entry an author had deleted as redundant
   (`topicThatAnEarlierReleasePrintedWithoutItsOwnEntryStaysPrinted`). It would equally remove what authors have written in those
   topics, also from the HTML of issued releases. It was undone, and the first test is expected to fail.
+- **Checked again for 0.4.0.** The fragment is still stored. What is missing is whether the authors rely on the other topics: an earlier release showed and printed them, so an
+  author who wanted one had nothing to do. That manual and one whose authors overlooked the topic have the same edits. Hiding only unedited topics, by the test of ids in `ModuleEdits`,
+  was not built for that reason: the upgrade would still remove reviewed content from print, with no edit and no message. Nothing is hidden today, and deleting the topic in the outline gives the intended manual.
 - **Cost and limits.** The titles of enclosing topics are still printed. An earlier import prints the whole file until it is
   imported again.

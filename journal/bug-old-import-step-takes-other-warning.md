@@ -12,3 +12,6 @@
   No fix is possible: where both modules have an equal step, a copy of either is the same stored edit. The tests
   `stepThatAnEarlierReleaseCopiedKeepsItsWarning` (expected to fail) and `…CopiedWithinItsModuleKeepsItsWarning` build equal
   states, and require different warnings.
+- **Checked again for 0.4.0.** An insert stores the type, label, text, attributes and marks, with new ids (`InsertOperations.createNode`); neither the state nor
+  the history has a source. The two tests above differ only in the node from which they read equal values, so no function of the stored data passes both.
+  The API client's insert likewise equals that of a new step. Matching its text against other modules would be a guess, and wrong for a common step such as "Close the valve".
