@@ -22,6 +22,7 @@ public final class ColumnPins {
         || name.startsWith(SpanRows.SPANNED_BY)
         || name.startsWith(SpanRows.COPY_PIN)
         || name.startsWith(FormatTwoResize.DELETED_ROW)
+        || name.startsWith(RestoredSpans.ENDS_BEFORE)
         || name.equals(SpanRows.MOVED)) {
       return true;
     }

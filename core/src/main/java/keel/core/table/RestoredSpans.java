@@ -21,6 +21,12 @@ import keel.core.table.TableSource.SourceRow;
  * them while they were deleted. An entry is divided around the rows that were inserted meanwhile.
  */
 public final class RestoredSpans {
+  /**
+   * The pin of an entry, followed by the id of a row that had interrupted its span before a
+   * deletion.
+   */
+  static final String ENDS_BEFORE = TableAttributes.PREFIX + "ends-before-";
+
   private final TableSource source;
   private final Grid grid;
 
@@ -66,6 +72,21 @@ public final class RestoredSpans {
                   .forEach(entry -> incomplete.add(entry.id()));
             });
     return incomplete;
+  }
+
+  /**
+   * Returns the pins that keep a restore of {@code entry} from extending it beyond {@code
+   * endIndex}.
+   */
+  static List<Operation> listPins(List<SourceRow> rows, NodeView entry, int endIndex) {
+    return rows.stream()
+            .skip(endIndex + 1L)
+            .limit(SpanRows.MAX_GAP_LENGTH)
+            .anyMatch(row -> SpanRows.isNamedByRow(entry, row.node()))
+        ? List.of(
+            new Operation.SetAttribute(
+                entry.id(), ENDS_BEFORE + rows.get(endIndex).node().id(), "true"))
+        : List.of();
   }
 
   private static Map<Id, List<NodeView>> groupSpansByTable(
@@ -119,6 +140,9 @@ public final class RestoredSpans {
     for (int index = rowIndex + 1; index < source.rows.size(); index++) {
       SourceRow row = source.rows.get(index);
       if (insertedRows.get(index) && !spanRows.isNamedByRow(index)) {
+        if (entry.attributes().containsKey(ENDS_BEFORE + row.node().id())) {
+          break;
+        }
         continue;
       }
       if (!row.group().id().equals(group)

@@ -152,6 +152,10 @@ final class TablePins {
       operations.addAll(new SpanRows(source.rows, entry.node(), rowIndex).listPins());
       operations.addAll(UncoveredSlots.listPins(entry.node()));
     }
+    if (SpanRows.hasPinnedRows(entry.node()) && changedEntries.contains(entry.node().id())) {
+      operations.addAll(
+          RestoredSpans.listPins(source.rows, entry.node(), rowIndex + 1 + entry.moreRows()));
+    }
   }
 
   static Operation pinSpanId(NodeView entry) {

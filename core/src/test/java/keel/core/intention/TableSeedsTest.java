@@ -26,6 +26,11 @@ class TableSeedsTest {
     assertNoViolation(WorkloadType.SPANS, 70017031);
   }
 
+  @Test
+  void undoneDeletionOfAnInterruptedCellAddsNoCopy() {
+    assertNoViolation(WorkloadType.TABLES, 71021856);
+  }
+
   private static void assertNoViolation(WorkloadType type, long seed) {
     assertThat(IntentionChecker.checkHistories(type, seed, 1).failures()).isEmpty();
   }
