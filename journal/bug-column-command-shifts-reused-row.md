@@ -7,4 +7,8 @@
   the XML export keeps the reference, so other tools would still shift the row.
 - **Test:** `PageApiTest.columnCommandsAreRefusedInTablesThatShareARow`.
 - **Cost and limit:** Such tables keep their columns. A command on a table whose rows have ids reads the whole manual.
-  A reference that is added or restored later, or concurrently, gets the source's columns as they are then.
+- **Later:** A reference that was restored after a column command had the wrong headings. Refusing the command would block it for good, and refusing the
+  restore would break P4. The command now marks the deleted references, which are conflicts once they are visible. If rows have ids, it reads the memory area too.
+  `reusedRowThatIsRestoredAfterAColumnCommandIsListed` replaces a test that expected one of those refusals, and also changes the source table.
+- **Open:** A reference that is inserted concurrently is not listed (`reusedRowThatIsInsertedDuringAColumnCommandIsListed`). It would have to record the columns of both tables,
+  but an insert or import does not resolve references, and `core` cannot. Nothing was built.

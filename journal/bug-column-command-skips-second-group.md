@@ -6,5 +6,5 @@
 - **Fix:** The editor repeats it for each group that has no headings and as many columns. Each is an edit of its own, and one undo reverts all.
 - **Regression:** An independent tester of the fix (a model) found that one group could refuse a move while the other applied it. The editor now
   refuses a move at a merged cell of any group, and drops the remaining commands after a refusal by the peer.
-- **Limit:** If only a later group refuses, as one with reused rows does, the notice appears and the first group has changed. An undo reverts that.
+- **Later:** If only a later group refused, the first had changed. One request now names all groups in `otherTables`, and is one edit.
 - **Test:** `imported-blocks.spec.ts`.

@@ -204,7 +204,7 @@ public final class RowCopies {
         ? List.of()
         : List.of(
             new Conflict.Side(Conflict.Action.EDIT, entry.id(), null, entry.id()),
-            new Conflict.Side(Conflict.Action.MOVE, entry.id(), null, uncovered));
+            new Conflict.Side(Conflict.Action.MOVE, uncovered, null, uncovered));
   }
 
   /** A move puts its copies into the moved row, or into the row after that. */
