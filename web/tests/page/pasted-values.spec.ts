@@ -16,6 +16,12 @@ const formatWordItem = (number: number | string, text: string) =>
 /** Texts are separated by "|". "#" starts a list, with its first number, and "^" a superscript. */
 const TEXT_CASES: [html: string, plainText: string, expected: string][] = [
   ["<pre>10<br>20</pre>", "", "10\n20"],
+  ["<p>Valve 3 <br> 3. Drain<br><br></p>", "", "Valve 3|3. Drain"],
+  ["<p>10<sup>4<br>2</sup>5", "", "10^4|^25"],
+  ["<ol><li>1<br>1/2</ol>", "", "#1|1|1/2"],
+  [formatWordItem(1, "25<br>210") + formatWordItem(2, "Fill"), "", "#1|25|210|Fill"],
+  ["<h2>Pump 1<br>250 h</h2>", "", "Pump 1|250 h"],
+  ["<table><caption>1<br>2</caption><tr><td>M8<td>25<br>210</table>", "", "1; 2|M8|25|210"],
   ["<details><summary>Stage 1</summary>25</details>50<hr>20", "", "Stage 1|25|50|20"],
   ["<header>2</header><span style='display:block'>30</span>4", "", "2|30|4"],
   ["<p>To <span style='display:inline-flex'><b>1</b><i>50</i></span> Nm", "", "To 150 Nm"],
@@ -74,7 +80,9 @@ test("pasted text reads as its source did", async ({ openSection }) => {
       .map(({ type, attributes, label, text, marks }) => {
         if (type === "procedure") return `#${attributes.startingnumber ?? 1}`;
         const offset = marks?.find((mark) => mark.type === "superscript")?.from;
-        return label + (offset ? `${text.slice(0, offset)}^${text.slice(offset)}` : text);
+        return (
+          label + (offset !== undefined ? `${text.slice(0, offset)}^${text.slice(offset)}` : text)
+        );
       });
     expect.soft(texts.filter(Boolean).join("|"), html).toBe(expected);
     await section.undoStep();

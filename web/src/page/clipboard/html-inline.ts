@@ -10,7 +10,28 @@ const MIN_SCRIPT_PIXELS = 2.5;
 const PIXELS_BY_UNIT: Record<string, number> = { em: 16, ch: 8, in: 96, cm: 38, mm: 3.8 };
 const REDUCED_FONT_SIZE = /^(smaller|x+-small|0\.[1-8]\d*em|[1-8]\d(\.\d+)?%)$/;
 
-export function parseInline(nodes: ChildNode[]): { text: string; marks: Mark[] } {
+interface InlineContent {
+  text: string;
+  marks: Mark[];
+}
+
+/** Returns the non-empty lines of `nodes`, which `br` elements separate. */
+export function parseLines(nodes: ChildNode[]): InlineContent[] {
+  const { text, marks } = parseText(nodes);
+  return Array.from(text.matchAll(/(?<![^\n])[^\n]*\S/g), ({ 0: line, index }) => ({
+    text: line,
+    marks: marks
+      .filter(({ from, to }) => from < index + line.length && index < to)
+      .map((mark) => ({
+        ...mark,
+        from: Math.max(0, mark.from - index),
+        to: Math.min(line.length, mark.to - index),
+      })),
+  }));
+}
+
+/** The result has a line feed for each `br`. */
+function parseText(nodes: ChildNode[]): InlineContent {
   let text = "";
   const marks: Mark[] = [];
   /** The words for a picture at the end of `text`, which may be a sign between two numbers. */
@@ -19,7 +40,7 @@ export function parseInline(nodes: ChildNode[]): { text: string; marks: Mark[] }
     if (node instanceof Element) {
       if (node.matches("img, svg")) pictureText = `[${node.getAttribute("alt") || "picture"}]`;
       if (IGNORED_TAGS.test(node.localName)) return;
-      if (node.localName === "br" && !/(^| )$/.test(text)) text += " ";
+      if (node.localName === "br") text += "\n";
       const markup = listMarkup(node, inherited);
       for (const child of node.childNodes) addNode(child, markup);
     } else if (node instanceof Text) {
@@ -27,7 +48,7 @@ export function parseInline(nodes: ChildNode[]): { text: string; marks: Mark[] }
       pictureText = "";
       const from = text.length;
       const value = cleanText(node.data).replace(/[ \t\n]+/g, " ");
-      text += from === 0 || text.endsWith(" ") ? value.replace(/^ /, "") : value;
+      text += /^[ \n]?$/.test(text.slice(-1)) ? value.replace(/^ /, "") : value;
       for (const { type, attributes } of inherited) {
         const open = marks.findLast((mark) => mark.attributes === attributes && mark.to === from);
         if (open) open.to = text.length;
@@ -37,8 +58,6 @@ export function parseInline(nodes: ChildNode[]): { text: string; marks: Mark[] }
   };
   const inherited = listInheritedMarkup(nodes[0]?.parentElement);
   for (const node of nodes) addNode(node, inherited);
-  text = text.trimEnd();
-  for (const mark of marks) mark.to = Math.min(mark.to, text.length);
   return { text, marks: marks.filter((mark) => mark.from < mark.to) };
 }
 

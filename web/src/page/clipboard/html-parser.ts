@@ -6,7 +6,7 @@ import { parseDataUrl } from "../pictures/upload";
 import type { NewNode } from "../../api/types";
 import { computeBounds, createSpanAttributes, getColumnName, layOutEntries } from "../model/grid";
 import { cleanText, createTable, toNewNode, type CopiedNode } from "./content";
-import { IGNORED_TAGS, parseInline } from "./html-inline";
+import { IGNORED_TAGS, parseLines } from "./html-inline";
 import { parseStyledHtml } from "./html-styles";
 import { flattenScripts } from "./scripts";
 
@@ -65,8 +65,7 @@ function parseBlock(element: Element): Block[] {
   if (tag === "ul" || tag === "ol") return parseLists(element);
   if (tag === "pre") return [{ type: "programlisting", text: readListing(element) }];
   if (/^h[1-6]$/.test(tag)) {
-    const content = parseInline([element]);
-    return content.text ? [{ type: "para", ...content, headingLevel: Number(tag[1]) }] : [];
+    return parseLeadingLine(element, { headingLevel: Number(tag[1]) });
   }
   // Word writes a list as paragraphs, each with its level in a style and its marker as text.
   const level = /mso-list:\s*l\d+ level(\d+)/.exec(
@@ -77,13 +76,20 @@ function parseBlock(element: Element): Block[] {
     const number = parseMarker(marker?.textContent.trim() ?? "");
     const hasDigits = /\d/.test(marker?.textContent ?? "");
     marker?.remove();
-    const content = parseInline([element]);
-    return content.text
-      ? [{ type: "para", ...content, listItem: { level: +level, number, hasDigits } }]
-      : [];
+    return parseLeadingLine(element, { listItem: { level: +level, number, hasDigits } });
   }
   if (element.querySelector(BLOCK_TAGS)) return parseBlocks(element);
   return parseParagraph([element]);
+}
+
+/** The first line of `element` is the heading or list item `kind`, and the others are its paragraphs. */
+function parseLeadingLine(
+  element: Element,
+  kind: Pick<Block, "headingLevel" | "listItem">,
+): Block[] {
+  const [first, ...children] = parseLines([element]).map((line) => ({ type: "para", ...line }));
+  if (!first) return [];
+  return kind.listItem ? [{ ...first, ...kind, children }] : [{ ...first, ...kind }, ...children];
 }
 
 function readListing(listing: Element): string {
@@ -96,14 +102,14 @@ function readListing(listing: Element): string {
   return cleanText(listing.textContent);
 }
 
-/** Returns the text of `nodes`, and then the pictures whose content the HTML holds. */
+/** Returns a paragraph for each line of `nodes`, and then the pictures whose content the HTML holds. */
 function parseParagraph(nodes: ChildNode[]): Block[] {
-  const content = parseInline(nodes);
+  const paragraphs = parseLines(nodes).map((line) => ({ type: "para", ...line }));
   const pictures = nodes
     .flatMap((node) => (node instanceof Element ? [node, ...node.querySelectorAll("img")] : []))
     .filter((element) => element.matches("img[src^='data:']"))
     .map((image) => ({ type: "image", file: parseDataUrl(image.getAttribute("src")!) }));
-  return content.text ? [{ type: "para", ...content }, ...pictures] : pictures;
+  return [...paragraphs, ...pictures];
 }
 
 /** Makes the first paragraph of `element` the text of a node, and the other blocks its children. */
@@ -209,7 +215,7 @@ function nestListItems(blocks: Block[]): Block[] {
     const { level, number } = blocks[index]!.listItem!;
     const list = createList(number);
     while (index < blocks.length) {
-      const { text, marks, listItem } = blocks[index]!;
+      const { text, marks, children, listItem } = blocks[index]!;
       const previous = list.children!.at(-1)!;
       if (!listItem) {
         // A note between substeps stays in their step. One between steps ends the list.
@@ -226,7 +232,7 @@ function nestListItems(blocks: Block[]): Block[] {
       ) {
         break; // The numbering starts again.
       } else {
-        list.children!.push({ type: getItemType(list), text, marks, children: [] });
+        list.children!.push({ type: getItemType(list), text, marks, children });
         index++;
       }
     }
@@ -285,6 +291,8 @@ function parseTable(table: HTMLTableElement): NewNode {
   });
   const heading = rows.splice(0, table.tHead?.rows.length ?? 0);
   const head = heading.length > 0 ? [{ type: "thead", children: heading }] : [];
-  const label = table.caption ? flattenScripts(parseInline([table.caption])) : "";
+  const label = parseLines(table.caption ? [table.caption] : [])
+    .map(flattenScripts)
+    .join("; ");
   return { type: "table", label, children: [...columns, ...head, ...rows] };
 }
