@@ -17,3 +17,14 @@ for (const [name, content] of [
     await expect(section.page.locator("#notices")).toContainText("not outdented");
   });
 }
+
+test("an outdented substep keeps the condition of its step", async ({ openImport }) => {
+  const section = await openImport(
+    createDita('<ol><li product="tug">Open<ol><li>Vent</li></ol></li></ol>'),
+  );
+  await section.selectText("|Vent");
+  await pressKeys(section.page, "Shift+Tab");
+  await waitUntilSaved(section.page);
+  const items = (await section.peer.exportNodes()).filter(({ type }) => type === "li");
+  expect(items[1]).toMatchObject({ parent: items[0]!.parent, attributes: { product: "tug" } });
+});

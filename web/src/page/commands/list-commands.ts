@@ -48,13 +48,14 @@ export function outdentItems(draft: Draft): void {
   }
   const afterList = parent === owner ? [] : listLaterSiblings(draft.model, parent);
   const later = listLaterSiblings(draft.model, last);
-  const conditions = parent === owner ? undefined : readConditions([parent]);
+  const sources = parent === owner ? [owner] : [parent, owner];
+  const conditions = readConditions(sources);
   const hasOtherValue = (node: PageNode) =>
     Object.entries(conditions ?? {}).some(
       ([name, value]) => (node.attributes[name] ?? value) !== value,
     );
   if (
-    [...items, ...later].some(hasOtherValue) ||
+    [...sources, ...items, ...later].some(hasOtherValue) ||
     (afterList.length > 0 && readConditions([last, parent, owner])) ||
     (later.length > 0 && readConditions([last, owner]))
   ) {
