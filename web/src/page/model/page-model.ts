@@ -83,6 +83,11 @@ export function createModel(reply: PageReply): PageModel {
   for (const presentation of reply.presentations ?? []) {
     const node = nodes.get(presentation.node)!;
     node.presentation = presentation;
+    if (presentation.hasDefaultTitle) {
+      // It is edited as a label, which the first change stores whole.
+      node.label = presentation.title ?? "";
+      delete presentation.labelInsertions;
+    }
     presentation.marks?.forEach((mark, index) => setMarkPresentation(node.marks[index]!, mark));
   }
   const model = { section: reply.section, ancestors: reply.ancestors, nodes };

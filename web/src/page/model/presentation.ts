@@ -44,6 +44,8 @@ export interface Presentation extends GeneratedText {
   /** Present if another node displays the title. */
   labelNode?: NodeId;
   continuesParent?: boolean;
+  /** Whether the stored label is empty, and any other would replace `title`. */
+  hasDefaultTitle?: boolean;
   labelInsertions?: { offset: number; text: string }[];
   notices?: { role: Role; text: string; link: Link }[];
   marks?: MarkPresentation[];

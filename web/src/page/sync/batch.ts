@@ -216,11 +216,20 @@ function createOperations(model: PageModel, intent: Intent, createdIds: NodeId[]
       return [{ op: "insert", parent: intent.parent, after: intent.after, node }];
     }
     case "operation":
-      return [intent.operation];
+      return [omitDefaultTitle(model, intent.operation)];
     case "table":
     case "undo":
       throw new Error(`An intent of kind ${intent.kind} is sent alone.`);
   }
+}
+
+/** The page shows a default title as a label, but the peer compares `previous` with the stored one. */
+function omitDefaultTitle(model: PageModel, operation: Operation): Operation {
+  if (operation.op !== "relabel") return operation;
+  const { hasDefaultTitle, title } = model.nodes.get(operation.node)?.presentation ?? {};
+  return hasDefaultTitle && operation.previous === title
+    ? { ...operation, previous: "" }
+    : operation;
 }
 
 function createMarkOperation(

@@ -335,7 +335,9 @@ export class PageSession {
     if (!this.typedLabel) return;
     const { node: id, label } = this.typedLabel;
     const node = this.confirmed.nodes.get(id);
+    // A default title must not return between its erasure and the next key.
     if (
+      (label === "" && node?.presentation?.hasDefaultTitle) ||
       node?.conflicts?.some(
         ({ kind, values }) => kind === "concurrent_label" && values.includes(label),
       )

@@ -441,6 +441,11 @@ public final class Presenter {
     return notices;
   }
 
+  /** Returns whether {@code node} has no title of its own, so that only a default can be shown. */
+  public boolean lacksOwnTitle(NodeView node) {
+    return presentLabel(titles.findLabelNode(node)).isEmpty();
+  }
+
   private PresentedText presentTitle(NodeView node) {
     PresentedText title = presentLabel(titles.findLabelNode(node));
     if (!title.isEmpty()) {

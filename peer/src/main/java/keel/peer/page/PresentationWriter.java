@@ -99,6 +99,9 @@ final class PresentationWriter {
     if (!presentation.labelNode().equals(node.id())) {
       json.writeStringField("labelNode", presentation.labelNode().toString());
     } else if (!presentation.title().spans().isEmpty()) {
+      if (presenter.lacksOwnTitle(node)) {
+        json.writeBooleanField("hasDefaultTitle", true);
+      }
       writeList(
           "labelInsertions",
           presentation.title().listInsertions(node.label()),
