@@ -8,6 +8,7 @@ import "./styles/publish.css";
 import "./styles/print.css";
 import { render } from "preact";
 import { ApiClient, ApiError } from "./api/client";
+import { PeerIdentity } from "./api/identity";
 import { App, StartScreen } from "./shell/app";
 import { JoinScreen } from "./shell/join-screen";
 import { retryUntilAnswered } from "./scheduling";
@@ -26,7 +27,7 @@ function storeLinkParameters(): boolean {
 async function startEditor(): Promise<void> {
   storeLinkParameters();
   addEventListener("hashchange", () => storeLinkParameters() && location.reload());
-  const api = new ApiClient(preferences.token.value);
+  const api = new ApiClient(preferences.token.value, "", new PeerIdentity());
   // Another tab has opened a new editor link, as after a restore. This one's queue needs its token.
   addEventListener("storage", ({ key, newValue }) => {
     if (key === TOKEN_KEY && newValue !== null && newValue !== api.token) location.reload();

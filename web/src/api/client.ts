@@ -1,4 +1,5 @@
 import { waitForTypingGap } from "../typing";
+import type { PeerIdentity } from "./identity";
 import type {
   EditReply,
   ManualNode,
@@ -23,6 +24,10 @@ export class ApiError extends Error {
   get isRetryable(): boolean {
     return [0, 408, 503, 507].includes(this.status) || this.code === "failed";
   }
+}
+
+export function createUnreachableError(): ApiError {
+  return new ApiError(0, "unreachable", "Keel on this computer is not answering.");
 }
 
 export interface RequestOptions {
@@ -54,16 +59,18 @@ export class ApiClient {
   constructor(
     readonly token: string,
     private readonly origin = "",
+    readonly identity?: PeerIdentity,
     private readonly commonQuery: RequestOptions["query"] = {},
   ) {}
 
   /** Returns a client that adds `query` to each request. */
   withQuery(query: RequestOptions["query"]): ApiClient {
-    return new ApiClient(this.token, this.origin, query);
+    return new ApiClient(this.token, this.origin, this.identity, query);
   }
 
   /** Sends a request to `path` under /api/v1 and returns its successful response. */
   async sendRequest(method: string, path: string, options: RequestOptions = {}): Promise<Response> {
+    await this.identity?.verifyPeer();
     const response = await translateFailure(
       fetch(this.formatUrl(path, options.query), {
         method,
@@ -74,7 +81,10 @@ export class ApiClient {
         cache: "no-store",
       }),
       options.signal,
-    );
+    ).catch((error: unknown) => {
+      if (error instanceof ApiError) this.identity?.requireVerification();
+      throw error;
+    });
     if (!response.ok) {
       const error = await readJson<{ code: string; message: string }>(response, options);
       throw new ApiError(response.status, error.code, error.message);
@@ -132,6 +142,7 @@ export class ApiClient {
 
   /** Blocks the tab until the reply, for an event that cannot wait. Returns null after a failure. */
   getTextBlocking(path: string, query: RequestOptions["query"]): string | null {
+    if (this.identity?.isVerified === false) return null;
     const request = new XMLHttpRequest();
     request.open("GET", this.formatUrl(path, query), false);
     request.setRequestHeader("authorization", `Bearer ${this.token}`);
@@ -163,6 +174,6 @@ async function translateFailure<Value>(step: Promise<Value>, signal?: AbortSigna
     return await step;
   } catch (error) {
     if (signal?.aborted) throw error;
-    throw new ApiError(0, "unreachable", "Keel on this computer is not answering.");
+    throw createUnreachableError();
   }
 }

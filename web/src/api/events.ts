@@ -114,6 +114,7 @@ export class EventStream {
 
   private setState(state: ConnectionState): void {
     if (state === this.connectionState) return;
+    if (this.connectionState === "connected") this.api.identity?.requireVerification();
     this.connectionState = state;
     this.notifySubscribers((subscriber) => subscriber.onConnectionChange?.(state));
     if (state === "connected") this.notifySubscribers((subscriber) => subscriber.onReset?.());

@@ -31,9 +31,20 @@ public final class IdentityProof {
     Object directoryId = fileKey == null ? dataDirectory.toRealPath() : fileKey;
     String message =
         Edit.FORMAT_VERSION + "\0" + endpoint.http() + "\0" + directoryId + "\0" + challenge;
+    return signMessage(endpoint, "keel identity 1", message);
+  }
+
+  /**
+   * As {@link #computeProof}, but covers only the address. It is for an open editor, which outlives
+   * an upgrade or a restored directory.
+   */
+  static byte[] computeAddressProof(Endpoint endpoint, String challenge) {
+    return signMessage(endpoint, "keel address 1", endpoint.http() + "\0" + challenge);
+  }
+
+  private static byte[] signMessage(Endpoint endpoint, String label, String message) {
     byte[] proof =
-        AccessPolicy.computeHmac(
-            endpoint.token().getBytes(UTF_8), "keel identity 1", message.getBytes(UTF_8));
+        AccessPolicy.computeHmac(endpoint.token().getBytes(UTF_8), label, message.getBytes(UTF_8));
     return HexFormat.of().formatHex(proof).getBytes(UTF_8);
   }
 }

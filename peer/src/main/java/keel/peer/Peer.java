@@ -211,12 +211,15 @@ public final class Peer implements AutoCloseable {
   private void sendIdentityProof(Exchange exchange) throws IOException {
     Endpoint current = endpoint;
     String challenge = Objects.requireNonNullElse(exchange.getQueryParameter("challenge"), "");
-    exchange.sendContent(
-        HttpResponseStatus.OK,
-        "text/plain",
-        current == null
-            ? new byte[0]
-            : IdentityProof.computeProof(current, options.dataDirectory(), challenge));
+    byte[] proof;
+    if (current == null) {
+      proof = new byte[0];
+    } else if ("address".equals(exchange.getQueryParameter("scope"))) {
+      proof = IdentityProof.computeAddressProof(current, challenge);
+    } else {
+      proof = IdentityProof.computeProof(current, options.dataDirectory(), challenge);
+    }
+    exchange.sendContent(HttpResponseStatus.OK, "text/plain", proof);
   }
 
   /** Retries on a worker until it succeeds, so that a peer also starts on a full disk. */
