@@ -685,6 +685,15 @@ paths:
           description: Success
           content: { application/json: { schema: { $ref: "#/components/schemas/Anchors" } } }
         default: { $ref: "#/components/responses/Error" }
+  /api/v1/version:
+    get:
+      operationId: getVersion
+      summary: The present state, as a value for the `base.version` of a later edit
+      responses:
+        "200":
+          description: Success
+          content: { application/json: { schema: { type: object, properties: { baseVersion: { type: string } } } } }
+        default: { $ref: "#/components/responses/Error" }
   /api/v1/outline:
     post:
       operationId: getOutline
@@ -800,6 +809,7 @@ paths:
       security: []
       parameters:
         - { name: challenge, in: query, description: A random text, schema: { type: string } }
+        - { name: scope, in: query, description: "For the editor: the proof omits the directory and release", schema: { enum: [address] } }
       responses:
         "200": { description: An HMAC under the token, content: { text/plain: { schema: { type: string } } } }
         default: { $ref: "#/components/responses/Error" }
@@ -1634,6 +1644,7 @@ components:
         title: { type: string }
         labelNode: { type: string }
         continuesParent: { type: boolean }
+        hasDefaultTitle: { type: boolean, description: "Any label would replace `title`, such as the `navtitle` of a DITA map entry" }
         labelInsertions: { type: array, items: { $ref: "#/components/schemas/LabelInsertion" } }
         notices: { type: array, items: { $ref: "#/components/schemas/Notice" } }
         marks: { type: array, items: { $ref: "#/components/schemas/MarkPresentation" } }

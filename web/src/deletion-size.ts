@@ -8,7 +8,7 @@ export const MIN_CONFIRMED_NODE_COUNT = 100;
 export interface DeletionSize {
   nodeCount: number;
   wordCount: number;
-  /** The version of the peer in which the last subtree had its size. */
+  /** Present once confirmed: the version at which the user began the deletion. */
   baseVersion?: string;
 }
 
@@ -27,7 +27,6 @@ export async function measureDeletion(api: ApiClient, deletion: Deletion): Promi
     (sum, size) => ({
       nodeCount: sum.nodeCount + size.nodeCount,
       wordCount: sum.wordCount + size.wordCount,
-      baseVersion: size.baseVersion,
     }),
     deletion,
   );

@@ -77,6 +77,7 @@ export interface PageHost {
   navigateTo(node: NodeId): void;
   /** Counts `command`, which will make an edit, as unsaved until it ends. */
   trackCommand<Value>(command: Promise<Value>): Promise<Value>;
+  reportSavedEdit(edit: string): void;
   reportSaveState(state: SaveState): void;
   /** May be called for every selection change; the shell limits the rate. */
   reportCursor(cursor: Cursor | null): void;
@@ -112,10 +113,14 @@ export interface Page {
     parent: NodeId,
     after: NodeId | undefined,
     node: NewNode,
+    baseVersion: string,
   ): { id: NodeId; saved: Promise<{ edit: string; id: NodeId } | undefined> };
   /** Makes an edit that the shell has saved the next step to undo. */
   addUndoStep(edit: string): void;
+  /** Shows a notice if there is no step to revert. */
   revertStep(direction: "undo" | "redo"): void;
+  /** Resolves once the peer has answered all changes that are queued now. */
+  waitUntilSaved(): Promise<void>;
   /** Increases with each change that the user makes in the text. */
   readonly changeCount: number;
   /** The section that is shown, or that the page is opening by itself. */

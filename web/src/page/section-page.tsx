@@ -133,17 +133,25 @@ export class SectionPage implements Page {
     return this.shellEdits.renameNode(node, label, previous);
   }
 
-  insertNode(parent: NodeId, after: NodeId | undefined, node: NewNode) {
-    return this.shellEdits.insertNode(parent, after, node);
+  insertNode(parent: NodeId, after: NodeId | undefined, node: NewNode, baseVersion: string) {
+    return this.shellEdits.insertNode(parent, after, node, baseVersion);
   }
 
   addUndoStep(edit: string): void {
-    this.session.savedEdits.addEdit(this.editor.beginStep(), edit);
+    this.session.savedEdits.addEdit(this.editor.beginStep(null), edit);
     this.showState();
   }
 
   revertStep(direction: "undo" | "redo"): void {
-    this.editor.revertStep(direction);
+    if (this.editor.history.hasStep(direction)) return void this.editor.revertStep(direction);
+    const message = `There is nothing to ${direction} since this tab was loaded. The History panel can restore earlier versions.`;
+    this.host.showNotice({ message, key: "no-undo-step" });
+  }
+
+  async waitUntilSaved(): Promise<void> {
+    const { session } = this;
+    const queued = new Set(session.queue.intents);
+    while (session.queue.intents.some((intent) => queued.has(intent))) await session.waitForRead();
   }
 
   get changeCount(): number {
@@ -260,6 +268,7 @@ export class SectionPage implements Page {
   private showRead(aliases: Aliases, saved: Intent[], reply: EditReply | null): void {
     const { editor, session } = this;
     if (reply) {
+      this.host.reportSavedEdit(reply.edit);
       editor.applyAliases(aliases);
       this.clipboard.applyAliases(aliases);
       if (reply.skipped?.length) this.host.showNotice(SKIPPED_UNDO_NOTICE);

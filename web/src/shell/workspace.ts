@@ -6,6 +6,7 @@ import { PRESENT_STATE } from "../api/release-types";
 import { measureDeletion, MIN_CONFIRMED_NODE_COUNT, type DeletionSize } from "../deletion-size";
 import { mountPage } from "../page";
 import type { Page, PageHost, SaveState } from "../page-contract";
+import { CommandBases, type CommandBase } from "./command-base";
 import { Feedback } from "./feedback";
 import { formatLink, Navigation } from "./navigation";
 import { PeerMonitor } from "./peer-monitor";
@@ -25,6 +26,7 @@ export type PanelName =
 /** The state of one tab, which the components render, and the host of its page. */
 export class Workspace {
   readonly events: EventStream;
+  readonly bases: CommandBases;
   readonly feedback = new Feedback();
   readonly navigation: Navigation;
   readonly viewer = new ViewerRoute();
@@ -41,8 +43,6 @@ export class Workspace {
   readonly savedEditCount = signal(0);
   /** The commands that will make an edit once the peer has answered their reads. */
   readonly waitingCommandCount = signal(0);
-  /** When the peer last began to answer again; Infinity while it does not answer. */
-  stallEndMillis = 0;
   page?: Page;
 
   private readonly pageSaveState = signal<SaveState>({ unsavedCount: 0 });
@@ -66,6 +66,7 @@ export class Workspace {
     status: PeerStatus,
   ) {
     this.events = new EventStream(api);
+    this.bases = new CommandBases(api, this.events);
     this.monitor = new PeerMonitor(api, this.events, status, {
       onNewLink: () => this.presence.announce(),
       showNotice: (notice) => this.feedback.showNotice(notice),
@@ -79,10 +80,6 @@ export class Workspace {
         this.conflictLoop.requestRefresh();
         this.presence.announce();
       },
-    });
-    this.monitor.connection.subscribe((state) => {
-      if (state === "disconnected") this.stallEndMillis = Infinity;
-      else this.stallEndMillis = Math.min(this.stallEndMillis, performance.now());
     });
     this.navigation.sectionId.subscribe(() => (this.historyNode.value = null));
     this.savedEditCount.subscribe(() => this.conflictLoop.requestUrgentRefresh());
@@ -111,16 +108,20 @@ export class Workspace {
   }
 
   /** Saves one edit. It is retried, under one idempotency key, until the peer answers. */
-  submitEdit(operations: Operation[], baseVersion?: string): Promise<EditReply> {
+  async submitEdit(base: CommandBase, operations: Operation[]): Promise<EditReply> {
     const key = createRandomKey();
-    return this.trackSave(() =>
-      this.api.submitEdit(preferences.name.value, operations, key, baseVersion),
+    // Earlier typing must be among the own edits, or the command would conflict with it.
+    const version = this.page!.waitUntilSaved().then(() => base.formatVersion());
+    const reply = await this.trackSave(async () =>
+      this.api.submitEdit(preferences.name.value, operations, key, await version),
     );
+    this.recordEdit(reply.edit);
+    return reply;
   }
 
-  /** Saves an edit of the review panel, which Ctrl+Z then undoes. */
-  async submitReviewEdit(...operations: Operation[]): Promise<void> {
-    const { edit } = await this.submitEdit(operations);
+  /** Registers an `edit` that the shell has saved, which Ctrl+Z then undoes. */
+  recordEdit(edit: string): void {
+    this.bases.addOwnEdit(edit);
     this.page?.addUndoStep(edit);
   }
 
@@ -135,7 +136,7 @@ export class Workspace {
         throw lacksHistory ? new ApiError(409, error.code, error.message) : error;
       }),
     );
-    this.page?.addUndoStep(edit);
+    this.recordEdit(edit);
     const caveat =
       skipped.length > 0 ? ` Later work was kept in ${formatCount(skipped.length, "item")}.` : "";
     this.feedback.showNotice({
@@ -185,12 +186,8 @@ export class Workspace {
   }
 
   /** Returns whether `root`, or else the selection, may be deleted. If it is large, asks the user. */
-  async confirmDeletion(
-    size: DeletionSize,
-    root?: NodeSummary,
-    asksAlways = false,
-  ): Promise<boolean> {
-    if (!asksAlways && size.nodeCount < MIN_CONFIRMED_NODE_COUNT) return true;
+  async confirmDeletion(size: DeletionSize, root?: NodeSummary): Promise<boolean> {
+    if (size.nodeCount < MIN_CONFIRMED_NODE_COUNT) return true;
     return this.feedback.requestConfirmation({
       title: root ? `Delete “${formatTitle(root)}”?` : "Delete the selection?",
       message: `It holds ${formatCount(size.nodeCount - (root ? 1 : 0), "item")} with ${formatCount(size.wordCount, "word")}. They move to the memory area on every computer, and can be restored from there.`,
@@ -229,6 +226,7 @@ export class Workspace {
         this.waitingCommandCount.value++;
         return command.finally(() => this.waitingCommandCount.value--);
       },
+      reportSavedEdit: (edit) => this.bases.addOwnEdit(edit),
       reportSaveState: (state) => (this.pageSaveState.value = state),
       reportCursor: (cursor) => {
         if (cursor && cursor.node !== this.presence.cursor.value?.node)
@@ -238,8 +236,10 @@ export class Workspace {
       showNotice: (notice) => this.feedback.showNotice(notice),
       requestConfirmation: (confirmation) => this.feedback.requestConfirmation(confirmation),
       confirmDeletion: async (deletion) => {
+        const base = this.bases.beginCommand();
         const size = await measureDeletion(this.api, deletion);
-        return (await this.confirmDeletion(size)) ? size : undefined;
+        if (!(await this.confirmDeletion(size))) return undefined;
+        return { ...size, baseVersion: await base.formatVersion() };
       },
       showConflict: (conflictId) => {
         this.selectedConflict.value = conflictId;

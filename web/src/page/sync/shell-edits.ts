@@ -1,6 +1,13 @@
 /** The edits that the shell saves through the page's queue, so that they survive a reload. */
 import type { NewNode, NodeId } from "../../api/types";
-import { applyAliases, assignLocalIds, createLocalId, type Aliases, type Change } from "./intents";
+import {
+  applyAliases,
+  assignLocalIds,
+  createLocalId,
+  type Aliases,
+  type Change,
+  type Intent,
+} from "./intents";
 import type { PageSession } from "./session";
 
 export class ShellEdits {
@@ -17,12 +24,12 @@ export class ShellEdits {
     return this.saveChange({ kind: "operation", operation });
   }
 
-  insertNode(parent: NodeId, after: NodeId | undefined, node: NewNode) {
+  insertNode(parent: NodeId, after: NodeId | undefined, node: NewNode, baseVersion: string) {
     const content = assignLocalIds(node);
     const { id } = content;
     this.aliases.set(id, { id, shift: 0 });
-    const saved = this.saveChange({ kind: "insert", parent, after, content }).then((edit) =>
-      edit === undefined ? undefined : { edit, id: this.aliases.get(id)!.id },
+    const saved = this.saveChange({ kind: "insert", parent, after, content }, baseVersion).then(
+      (edit) => (edit === undefined ? undefined : { edit, id: this.aliases.get(id)!.id }),
     );
     return { id, saved };
   }
@@ -32,11 +39,14 @@ export class ShellEdits {
   }
 
   /** Resolves with the edit, or with undefined if the peer has refused it. */
-  private async saveChange(change: Change): Promise<string | undefined> {
+  private async saveChange(change: Change, baseVersion?: string): Promise<string | undefined> {
     const { session } = this;
     const group = createLocalId();
     applyAliases(change, this.aliases);
-    session.addIntent({ ...change, group });
+    const intent: Intent = { ...change, group };
+    session.addIntent(intent);
+    // The version of the page, which the session assigns, does not cover the outline's nodes.
+    intent.baseVersion = baseVersion;
     void session.commitIntents();
     this.onChange();
     while (session.queue.intents.some((intent) => intent.group === group)) {

@@ -301,9 +301,9 @@ export class Editor {
   }
 
   /** Starts a step of the undo history that further typing does not continue. */
-  beginStep(): string {
+  beginStep(restoredSelection = this.selection): string {
     this.typing = null;
-    return this.history.beginStep(this.selection);
+    return this.history.beginStep(restoredSelection);
   }
 
   revertStep(direction: "undo" | "redo"): boolean {

@@ -1,9 +1,11 @@
 import type { NodeId, OutlineRow } from "../../api/types";
+import type { CommandBase } from "../command-base";
 import { isMovable, NEW_SECTION_LABEL, type OutlineEditor } from "./editor";
 
 export type OutlineCommand = {
   label: string;
   shortcut?: string;
+  alternativeShortcut?: string;
   startsGroup?: boolean;
   /** Whether a held key repeats it. A command that selects another row must not. */
   isRepeatable?: boolean;
@@ -17,8 +19,8 @@ export type OutlineCommand = {
       run: (
         editor: OutlineEditor,
         row: OutlineRow,
+        base: CommandBase,
         onQueued: (node: NodeId) => void,
-        keyMillis: number,
       ) => NodeId | void | Promise<NodeId | void>;
     }
   /** Needs no row. */
@@ -35,7 +37,7 @@ export const INSERT_SECTION: OutlineCommand = {
   guessTitle: () => NEW_SECTION_LABEL,
   isEnabled: isSection,
   isQueued: true,
-  run: (editor, row, onQueued) => editor.insertSection(row, false, onQueued),
+  run: (editor, row, base, onQueued) => editor.insertSection(row, base, false, onQueued),
 };
 
 export const RENAME: OutlineCommand = {
@@ -52,7 +54,7 @@ const DELETE: OutlineCommand = {
   shortcut: "Delete",
   startsGroup: true,
   isEnabled: isMovable,
-  run: (editor, row, _onQueued, keyMillis) => editor.deleteNode(row, keyMillis),
+  run: (editor, row, base) => editor.deleteNode(row, base),
 };
 
 /** The one source of the outline's menu, its key bindings and its part of the help. */
@@ -64,7 +66,7 @@ export const OUTLINE_COMMANDS: OutlineCommand[] = [
     guessTitle: () => NEW_SECTION_LABEL,
     isEnabled: isSection,
     isQueued: true,
-    run: (editor, row, onQueued) => editor.insertSection(row, true, onQueued),
+    run: (editor, row, base, onQueued) => editor.insertSection(row, base, true, onQueued),
   },
   RENAME,
   {
@@ -72,7 +74,7 @@ export const OUTLINE_COMMANDS: OutlineCommand[] = [
     shortcut: "Alt+Enter",
     guessTitle: () => NEW_SECTION_LABEL,
     isEnabled: (row) => isMovable(row) && row.depth > 1,
-    run: (editor, row) => editor.splitParent(row),
+    run: (editor, row, base) => editor.splitParent(row, base),
   },
   {
     label: "Move up",
@@ -80,32 +82,32 @@ export const OUTLINE_COMMANDS: OutlineCommand[] = [
     isRepeatable: true,
     startsGroup: true,
     isEnabled: (row) => isMovable(row) && row.siblingIndex > 0,
-    run: (editor, row) => editor.swapWithSibling(row, -1),
+    run: (editor, row, base) => editor.swapWithSibling(row, base, -1),
   },
   {
     label: "Move down",
     shortcut: "Alt+Shift+Down",
     isRepeatable: true,
     isEnabled: (row) => isMovable(row) && row.siblingIndex < row.siblingCount - 1,
-    run: (editor, row) => editor.swapWithSibling(row, 1),
+    run: (editor, row, base) => editor.swapWithSibling(row, base, 1),
   },
   {
     label: "Indent",
     shortcut: "Alt+Shift+Right",
     isEnabled: (row) => isMovable(row) && row.siblingIndex > 0,
-    run: (editor, row) => editor.indentNode(row),
+    run: (editor, row, base) => editor.indentNode(row, base),
   },
   {
     label: "Outdent",
     shortcut: "Alt+Shift+Left",
     isEnabled: (row) => isMovable(row) && row.depth > 1,
-    run: (editor, row) => editor.outdentNode(row),
+    run: (editor, row, base) => editor.outdentNode(row, base),
   },
   {
     label: "Move to…",
     shortcut: "Ctrl+M",
     isEnabled: isMovable,
-    run: (editor, row) => editor.moveToPickedSection(row),
+    run: (editor, row, base) => editor.moveToPickedSection(row, base),
   },
   {
     label: "Copy link",
@@ -120,24 +122,57 @@ export const OUTLINE_COMMANDS: OutlineCommand[] = [
     shortcut: "Ctrl+Z",
     startsGroup: true,
     isRepeatable: true,
-    runAlone: (editor) => editor.undoEdit(),
+    runAlone: (editor) => editor.revertStep("undo"),
   },
   {
     label: "Redo",
     shortcut: "Ctrl+Y",
+    alternativeShortcut: "Ctrl+Shift+Z",
     isRepeatable: true,
-    runAlone: (editor) => editor.redoEdit(),
+    runAlone: (editor) => editor.revertStep("redo"),
   },
   DELETE,
 ];
 
+/** What the user saw at the key, click or opening of the menu that began a command. */
+export interface CommandStart {
+  /** The node that the user pointed at; undefined for the selection. */
+  node: NodeId | undefined;
+  row: OutlineRow | undefined;
+  base: CommandBase;
+  /** Whether `row` may still lack the result of an earlier command. */
+  isTypedAhead: boolean;
+}
+
+export function beginCommand({ model }: OutlineEditor, node?: NodeId): CommandStart {
+  const row = model.findRow(node ?? model.selectedId.value);
+  const { bases, waitingCommandCount } = model.workspace;
+  return {
+    node,
+    row,
+    base: bases.beginCommand(row?.id),
+    isTypedAhead: waitingCommandCount.value > 0,
+  };
+}
+
+/** Returns `row` with the parent that it had at `start`, unless the user may have changed that. */
+function restoreSeenParent(row: OutlineRow, start: CommandStart): OutlineRow {
+  const isSeen =
+    start.row?.id === row.id && !start.isTypedAhead && start.base.ownEdits.length === 0;
+  return isSeen ? { ...row, parent: start.row!.parent } : row;
+}
+
 /**
- * Runs `command` on `node`, or else on the row that is selected once earlier commands have ended. If
- * the user cannot foresee that row, it is the one that is shown as selected now.
+ * Runs `command` on `start.node`, or else on the row that is selected once earlier commands have
+ * ended. If the user cannot foresee that row, it is the one that is shown as selected now.
  */
-export function submitCommand(editor: OutlineEditor, command: OutlineCommand, node?: NodeId): void {
+export function submitCommand(
+  editor: OutlineEditor,
+  command: OutlineCommand,
+  start = beginCommand(editor),
+): void {
   const { model, titleField } = editor;
-  const keyMillis = performance.now();
+  let { node } = start;
   const { isBlocked, workspace } = model;
   const selected = model.findRow(node ?? model.selectedId.value);
   if (isBlocked || editor.pendingDeletionCount > 0) node ??= selected?.id;
@@ -154,7 +189,9 @@ export function submitCommand(editor: OutlineEditor, command: OutlineCommand, no
       if (!row || command.isEnabled?.(row) === false) return;
       const isOtherRow = command === RENAME && row.id !== selected?.id;
       if (isOtherRow && !naming!.replaceOriginal(editor.getLabel(row))) return;
-      namedNode = await command.run(editor, row, (id) => naming?.setUnsavedNode(id), keyMillis);
+      namedNode = await command.run(editor, restoreSeenParent(row, start), start.base, (id) =>
+        naming?.setUnsavedNode(id),
+      );
     } finally {
       naming?.setNode(namedNode ?? null);
       countCommand(-1);

@@ -1,12 +1,14 @@
+import { signal } from "@preact/signals";
 import { ApiError } from "../../api/client";
 import type { ManualNode, NodeId, NodeSummary, Operation, OutlineRow } from "../../api/types";
 import { measureDeletion } from "../../deletion-size";
-import { LOST_UNDO_MESSAGE, SKIPPED_UNDO_NOTICE } from "../../page-contract";
 import { retryUntilAnswered } from "../../scheduling";
+import type { CommandBase } from "../command-base";
 import { formatTitle } from "../wording";
 import { findDestination } from "./destination";
 import type { OutlineModel } from "./model";
 import { TitleField, type Naming } from "./title-field";
+import type { UnsavedSection } from "./unsaved-rows";
 
 export type DropPosition = "before" | "after" | "inside";
 
@@ -37,18 +39,16 @@ export class OutlineEditor {
   /** A deletion selects the next row, which the user has not chosen. */
   pendingDeletionCount = 0;
   /** The labels that were typed here, until the rows show them. */
-  private readonly typedLabels = new Map<NodeId, string>();
-  private readonly undoStack: string[] = [];
-  private readonly redoStack: string[] = [];
-  /** It has no row yet, so it stands in for the row that was selected when it was made. */
-  private unsavedSection?: Pick<OutlineRow, "id" | "parent" | "type"> & { selectedId: NodeId };
+  readonly typedLabels = signal<Readonly<Record<NodeId, string | undefined>>>({});
+  /** The latest stands in for the row that was selected when it was made. */
+  readonly unsavedSections = signal<readonly UnsavedSection[]>([]);
 
   constructor(readonly model: OutlineModel) {
     this.titleField = new TitleField(model, (naming, label) => this.renameNode(naming, label));
   }
 
   getLabel(row: OutlineRow): string {
-    return this.typedLabels.get(row.labelNode ?? row.id) ?? row.label ?? row.title;
+    return this.typedLabels.value[row.labelNode ?? row.id] ?? row.label ?? row.title;
   }
 
   /** Returns the node to rename, unless a plain field cannot show its title. */
@@ -64,11 +64,14 @@ export class OutlineEditor {
   /** Calls `onQueued` with a temporary id as soon as the section would survive a reload. */
   async insertSection(
     selected: OutlineRow,
+    base: CommandBase,
     isSubsection: boolean,
     onQueued: (node: NodeId) => void,
   ): Promise<NodeId | undefined> {
     const { workspace } = this.model;
-    const row = this.unsavedSection?.selectedId === selected.id ? this.unsavedSection : selected;
+    const { unsavedSections } = this;
+    const latest = unsavedSections.value.at(-1);
+    const row = latest?.selectedId === selected.id ? latest : selected;
     const isInside = isSubsection || row.parent === null;
     if (!isInside && row.type === "dmodule") {
       const message =
@@ -91,19 +94,27 @@ export class OutlineEditor {
         findDestination(workspace.api, { type, isSection: true }, selected),
       );
     }
-    const { id, saved } = workspace.page!.insertNode(parent, isInside ? undefined : row.id, node);
-    this.unsavedSection = { id, parent, type, selectedId: selected.id };
+    const after = isInside ? undefined : row.id;
+    const { id, saved } = workspace.page!.insertNode(
+      parent,
+      after,
+      node,
+      await base.formatVersion(),
+    );
+    const depth = row.depth + (isInside ? 1 : 0);
+    const section = { id, parent, type, depth, anchorId: row.id, selectedId: selected.id };
+    unsavedSections.value = [...unsavedSections.value, section];
     onQueued(id);
     const result = await saved;
-    if (this.unsavedSection?.id === id) this.unsavedSection = undefined;
+    unsavedSections.value = unsavedSections.value.filter((other) => other !== section);
     if (!result) return undefined;
-    this.recordEdit(result.edit);
+    workspace.recordEdit(result.edit);
     await this.model.selectNode(result.id);
     return result.id;
   }
 
   /** Starts a new section at `row`, which takes along its later siblings. Returns that section. */
-  async splitParent(row: OutlineRow): Promise<NodeId | undefined> {
+  async splitParent(row: OutlineRow, base: CommandBase): Promise<NodeId | undefined> {
     const { id } = await this.readParent(row);
     // The body of a DITA topic or S1000D module has no row, and there can be only one.
     if (!(await this.readLocations([id]))[0]?.hasRow) {
@@ -112,7 +123,7 @@ export class OutlineEditor {
       this.model.workspace.feedback.showNotice({ message, key: "outline-refusal" });
       return undefined;
     }
-    const [node] = await this.saveEdit({
+    const [node] = await this.saveEdit(base, {
       op: "split",
       node: id,
       at: row.id,
@@ -122,20 +133,17 @@ export class OutlineEditor {
     return node!;
   }
 
-  /** `keyMillis` is when the user gave the command. */
-  async deleteNode(row: OutlineRow, keyMillis: number): Promise<void> {
-    const { feedback } = this.model.workspace;
+  async deleteNode(row: OutlineRow, base: CommandBase): Promise<void> {
+    const { bases, feedback } = this.model.workspace;
     const deletion = { nodeCount: 0, wordCount: 0, unloadedRoots: [row.id] };
     const size = await measureDeletion(this.model.workspace.api, deletion);
-    // A peer that was unreachable meanwhile may have content in the section that the user never saw.
-    const isDelayed = this.model.workspace.stallEndMillis > keyMillis;
-    if (!(await this.model.workspace.confirmDeletion(size, row, isDelayed))) return;
+    if (!(await this.model.workspace.confirmDeletion(size, row))) return;
     await this.readParent(row);
-    await this.saveEdit({ op: "delete", node: row.id }, size.baseVersion);
+    await this.saveEdit(base, { op: "delete", node: row.id });
     await this.model.reloadViewport();
     await this.model.moveSelection(0);
     const restore = async () => {
-      await this.saveEdit({ op: "restore", node: row.id });
+      await this.saveEdit(bases.beginCommand(), { op: "restore", node: row.id });
       await this.model.selectNode(row.id);
     };
     feedback.showNotice({
@@ -145,7 +153,7 @@ export class OutlineEditor {
     });
   }
 
-  async swapWithSibling(row: OutlineRow, direction: -1 | 1): Promise<void> {
+  async swapWithSibling(row: OutlineRow, base: CommandBase, direction: -1 | 1): Promise<void> {
     const { id, children } = await this.readParent(row);
     const neighbour = await this.findNeighbour(children, row, direction);
     if (!neighbour) {
@@ -154,102 +162,111 @@ export class OutlineEditor {
     }
     await this.moveNode(
       row,
+      base,
       id,
       direction > 0 ? neighbour.id : (children[children.indexOf(neighbour.id) - 1] ?? null),
     );
   }
 
-  async indentNode(row: OutlineRow): Promise<void> {
+  async indentNode(row: OutlineRow, base: CommandBase): Promise<void> {
     const { children } = await this.readParent(row);
     const target = await this.findNeighbour(children, row, -1);
-    if (target?.isSection) return this.moveInto(row, target);
+    if (target?.isSection) return this.moveInto(row, base, target);
     const message = "There is no section directly above this one to move it into.";
     this.model.workspace.feedback.showNotice({ message, key: "outline-indent" });
   }
 
-  async outdentNode(row: OutlineRow): Promise<void> {
-    const [parent] = await this.readLocations([(await this.readParent(row)).id]);
-    // The row above may be that of a DITA map entry, whose topic and body have no rows.
-    const above = parent!.hasRow
-      ? parent!
-      : parent!.ancestors.findLast(({ isSection }) => isSection)!;
-    const destination = (await this.readNode(above.id)).parent;
-    if (destination !== null) await this.moveNode(row, destination, above.id);
+  async outdentNode(row: OutlineRow, base: CommandBase): Promise<void> {
+    const above = await this.model.findRowNode((await this.readParent(row)).id);
+    const destination = (await this.readNode(above)).parent;
+    if (destination !== null) await this.moveNode(row, base, destination, above);
   }
 
-  async moveToPickedSection(row: OutlineRow): Promise<void> {
+  async moveToPickedSection(row: OutlineRow, base: CommandBase): Promise<void> {
     const title = `Move “${formatTitle(row)}” into`;
     const seen = this.readNode(row.id);
     const target = await this.model.workspace.feedback.pickNode(title, true);
-    if (target && (await this.confirmContent(row, await seen))) await this.moveInto(row, target);
+    if (!target) return;
+    base.includeDestination(row.id);
+    const confirmed = await this.confirmContent(row, base, await seen);
+    if (confirmed) await this.moveInto(row, confirmed, target);
   }
 
   /** `seen` is the node of `row` at the start of the drag. */
   async dropNode(
     row: OutlineRow,
+    startBase: CommandBase,
     seen: Promise<ManualNode>,
     target: OutlineRow,
     position: DropPosition,
   ): Promise<void> {
-    if (!(await this.confirmContent(row, await seen))) return;
-    if (position === "inside") return this.moveInto(row, target);
+    const base = await this.confirmContent(row, startBase, await seen);
+    if (!base) return;
+    if (position === "inside") return this.moveInto(row, base, target);
     const { id, children } = await this.readParent(target);
     const others = children.filter((child) => child !== row.id);
     const after = position === "after" ? target.id : others[others.indexOf(target.id) - 1];
-    await this.moveNode(row, id, after ?? null);
+    await this.moveNode(row, base, id, after ?? null);
   }
 
-  undoEdit(): Promise<void> {
-    return this.revertLatestEdit(this.undoStack, this.redoStack);
-  }
-
-  redoEdit(): Promise<void> {
-    return this.revertLatestEdit(this.redoStack, this.undoStack);
-  }
-
-  private async revertLatestEdit(source: string[], destination: string[]): Promise<void> {
-    const edit = source.pop();
-    if (edit === undefined) return;
-    const { workspace } = this.model;
-    try {
-      const reply = await workspace.submitEdit([{ op: "undo", edit }]);
-      destination.push(reply.edit);
-      if (reply.skipped?.length) workspace.feedback.showNotice(SKIPPED_UNDO_NOTICE);
-    } catch (error) {
-      if (!(error instanceof ApiError && error.code === "unknown_edit")) throw error;
-      source.length = 0; // The others are older.
-      const notice = { message: LOST_UNDO_MESSAGE, key: "page", isPersistent: true };
-      workspace.feedback.showNotice({ ...notice, tone: "warning" });
-    }
+  /** The outline shares the page's undo history. */
+  async revertStep(direction: "undo" | "redo"): Promise<void> {
+    const page = this.model.workspace.page!;
+    page.revertStep(direction);
+    await page.waitUntilSaved();
     await this.model.reloadViewport();
   }
 
-  /** Returns whether `row` may move. If its end has been split off since `seen`, asks the user. */
-  private async confirmContent(row: OutlineRow, seen: ManualNode): Promise<boolean> {
+  /**
+   * Returns the base with which `row` may move. If its end has been split off since `seen`, asks
+   * the user, whose confirmation begins the command again.
+   */
+  private async confirmContent(
+    row: OutlineRow,
+    base: CommandBase,
+    seen: ManualNode,
+  ): Promise<CommandBase | undefined> {
+    const { bases, feedback } = this.model.workspace;
     const lastChild = seen.children.at(-1);
-    if (lastChild === undefined || (await this.readNode(lastChild)).parent === row.id) return true;
-    return this.model.workspace.feedback.requestConfirmation({
+    if (lastChild === undefined || (await this.readNode(lastChild)).parent === row.id) return base;
+    const laterBase = bases.beginCommand(row.id);
+    const isConfirmed = await feedback.requestConfirmation({
       title: "Move only the rest?",
       message: `Someone has just split “${formatTitle(row)}”, or moved its last part out. That part would stay where it is.`,
       confirmLabel: "Move the rest",
     });
+    if (!isConfirmed) return undefined;
+    laterBase.includeDestination(row.id);
+    return laterBase;
   }
 
-  private async moveInto(row: NodeSummary, target: NodeSummary): Promise<void> {
+  private async moveInto(row: OutlineRow, base: CommandBase, target: NodeSummary): Promise<void> {
     const { api } = this.model.workspace;
-    await this.moveNode(row, await retryUntilAnswered(() => findDestination(api, row, target)));
+    await this.moveNode(
+      row,
+      base,
+      await retryUntilAnswered(() => findDestination(api, row, target)),
+    );
   }
 
-  private async moveNode(row: NodeSummary, parent: NodeId, after?: NodeId | null): Promise<void> {
+  private async moveNode(
+    row: OutlineRow,
+    base: CommandBase,
+    parent: NodeId,
+    after?: NodeId | null,
+  ): Promise<void> {
+    const current = await this.readNode(row.id);
+    // `row` was outdated when the command began, so `base` covers a move that the user never saw.
+    if (current.parent !== row.parent && !base.isSubjectChanged) throw createMovedError(row);
     const isConfirmed =
-      (await this.readNode(row.id)).state === "live" ||
+      current.state === "live" ||
       (await this.model.workspace.feedback.requestConfirmation({
         title: "Restore and move?",
         message: `“${formatTitle(row)}” was deleted. Moving it brings back all of its deleted content.`,
         confirmLabel: "Restore and move",
       }));
     if (!isConfirmed || !(await this.model.workspace.confirmDestination(parent))) return;
-    await this.saveEdit({ op: "move", node: row.id, parent, after });
+    await this.saveEdit(base, { op: "move", node: row.id, parent, after });
     await this.model.selectNode(row.id);
   }
 
@@ -258,15 +275,16 @@ export class OutlineEditor {
     const { model, typedLabels } = this;
     const saved = naming.node.then((id) => {
       if (id === null) return undefined;
-      typedLabels.set(id, label);
+      typedLabels.value = { ...typedLabels.value, [id]: label };
       return model.workspace.page!.renameNode(id, label, naming.original);
     });
     model.runCommand(async () => {
       const edit = await saved;
-      if (edit) this.recordEdit(edit);
+      if (edit) model.workspace.recordEdit(edit);
       await model.reloadViewport();
       const id = (await naming.node) ?? "";
-      if (typedLabels.get(id) === label) typedLabels.delete(id);
+      const { [id]: typed, ...others } = typedLabels.value;
+      if (typed === label) typedLabels.value = others;
     });
   }
 
@@ -291,21 +309,18 @@ export class OutlineEditor {
   }
 
   /** Returns the created nodes. */
-  private async saveEdit(operation: Operation, baseVersion?: string): Promise<NodeId[]> {
-    const { edit, created } = await this.model.workspace.submitEdit([operation], baseVersion);
-    this.recordEdit(edit);
-    return created;
-  }
-
-  private recordEdit(edit: string): void {
-    this.undoStack.push(edit);
-    this.redoStack.length = 0;
+  private async saveEdit(base: CommandBase, operation: Operation): Promise<NodeId[]> {
+    return (await this.model.workspace.submitEdit(base, [operation])).created;
   }
 }
 
 /** Throws if `row` has left the `parent` that the user saw, so that it has other neighbours. */
 function requireChild(parent: ManualNode, row: OutlineRow): ManualNode {
   if (parent.state !== "deleted" && parent.children.includes(row.id)) return parent;
+  throw createMovedError(row);
+}
+
+function createMovedError(row: OutlineRow): ApiError {
   const message = `Nothing was changed: someone has moved or deleted “${formatTitle(row)}”.`;
-  throw new ApiError(409, "moved", message);
+  return new ApiError(409, "moved", message);
 }

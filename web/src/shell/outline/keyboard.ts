@@ -26,7 +26,8 @@ const NAVIGATION_KEYS = new Map<string, (model: OutlineModel) => Promise<unknown
     bindToRow(async (model, row) => {
       if (row.parent === null) return;
       const isOpen = model.isExpanded(row) && row.childCount > 0;
-      await (isOpen ? model.setExpanded(row.id, false) : model.selectNode(row.parent));
+      if (isOpen) await model.setExpanded(row.id, false);
+      else await model.selectNode(await model.findRowNode(row.parent));
     }),
   ],
   [" ", bindToRow((model, row) => model.openNode(row.id, false))],
@@ -44,7 +45,9 @@ function bindToRow(action: (model: OutlineModel, row: OutlineRow) => unknown) {
 export function handleShortcut(editor: OutlineEditor, event: KeyboardEvent): boolean {
   const shortcut = formatShortcut(event);
   const navigate = NAVIGATION_KEYS.get(shortcut);
-  const command = OUTLINE_COMMANDS.find((candidate) => candidate.shortcut === shortcut);
+  const command = OUTLINE_COMMANDS.find((candidate) =>
+    [candidate.shortcut, candidate.alternativeShortcut].includes(shortcut),
+  );
   if (navigate) editor.model.runCommand(() => navigate(editor.model));
   else if (command && (command.isRepeatable || !event.repeat)) submitCommand(editor, command);
   return navigate !== undefined || command !== undefined;

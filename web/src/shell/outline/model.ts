@@ -163,6 +163,13 @@ export class OutlineModel {
     return location ?? null;
   }
 
+  /** Returns `node` or its nearest ancestor that has a row. A DITA topic or body has none. */
+  async findRowNode(node: NodeId): Promise<NodeId> {
+    const [location] = await retryUntilAnswered(() => this.workspace.api.getLocations([node]));
+    const parent = location?.ancestors.at(-1);
+    return parent && !location!.hasRow ? this.findRowNode(parent.id) : node;
+  }
+
   async setExpanded(node: NodeId, isExpanded: boolean): Promise<void> {
     const expanded = new Set(this.expanded.value);
     if (isExpanded) expanded.add(node);

@@ -2,7 +2,7 @@ import type { OutlineRow } from "../../api/types";
 import { AvatarGroup } from "../widgets/avatar";
 import { Icon, type IconName } from "../widgets/icon";
 import { describeType } from "../wording";
-import { RENAME, submitCommand } from "./commands";
+import { beginCommand, RENAME, submitCommand } from "./commands";
 import { isMovable, type DropPosition, type OutlineEditor } from "./editor";
 import { ROW_HEIGHT } from "./model";
 
@@ -26,12 +26,20 @@ interface RowProps {
   dropPosition: DropPosition | undefined;
 }
 
+export function getRowStyle(index: number, depth: number): Record<string, string> {
+  return {
+    top: `${index * ROW_HEIGHT}px`,
+    "--indent": `${Math.min(MAX_INDENT_DEPTH, Math.max(0, depth - 1)) * INDENT_WIDTH}px`,
+  };
+}
+
 export function Row({ editor, row, index, names, dropPosition }: RowProps) {
   const { model } = editor;
   const { navigation } = model.workspace;
   const isExpandable = row.childCount > 0 && row.depth > 0;
   const prefix = row.isSection ? "Untitled " : row.type === "para" && !isExpandable ? "Empty " : "";
-  const title = row.title || prefix + describeType(row.type);
+  const typedLabel = editor.typedLabels.value[row.labelNode ?? row.id];
+  const title = (typedLabel ?? row.title) || prefix + describeType(row.type);
 
   function toggleRow(event: MouseEvent) {
     event.stopPropagation();
@@ -54,15 +62,12 @@ export function Row({ editor, row, index, names, dropPosition }: RowProps) {
       data-section={row.isSection}
       data-drop={dropPosition}
       draggable={isMovable(row)}
-      style={{
-        top: `${index * ROW_HEIGHT}px`,
-        "--indent": `${Math.min(MAX_INDENT_DEPTH, Math.max(0, row.depth - 1)) * INDENT_WIDTH}px`,
-      }}
+      style={getRowStyle(index, row.depth)}
       onClick={() => {
         model.selectByPointer(row.id);
         model.openNode(row.id, false);
       }}
-      onDblClick={() => submitCommand(editor, RENAME, row.id)}
+      onDblClick={() => submitCommand(editor, RENAME, beginCommand(editor, row.id))}
     >
       {row.depth > 0 && (
         <span

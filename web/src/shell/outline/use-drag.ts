@@ -1,9 +1,19 @@
 import { useRef, useState } from "preact/hooks";
 import type { ManualNode, NodeId, OutlineRow } from "../../api/types";
+import type { CommandBase } from "../command-base";
 import { isMovable, type DropPosition, type OutlineEditor } from "./editor";
 import type { OutlineModel } from "./model";
 
 const EXPAND_DELAY_MILLIS = 700;
+
+interface Drag {
+  source: OutlineRow;
+  base: CommandBase;
+  /** The node of `source` at the start of the drag. */
+  seen: Promise<ManualNode>;
+  /** The row that the pointer last entered, with its screen position and the tree's at that time. */
+  target?: { row: OutlineRow; top: number; scrollTop: number };
+}
 
 export function findEventRow(model: OutlineModel, event: Event): OutlineRow | undefined {
   const element = (event.target as Element).closest<HTMLElement>("[role=treeitem]");
@@ -32,19 +42,26 @@ function findDropPosition(
 /** Drag and drop for the tree: the event handlers, and the row to mark as the destination. */
 export function useDrag(editor: OutlineEditor) {
   const { model } = editor;
-  const source = useRef<OutlineRow | undefined>(undefined);
-  const seen = useRef<Promise<ManualNode> | undefined>(undefined);
+  const drag = useRef<Drag | undefined>(undefined);
   const hover = useRef({ node: "", startMillis: 0 });
   const [destination, setDestination] = useState<{ node: NodeId; position: DropPosition } | null>(
     null,
   );
 
   function findDestination(event: DragEvent) {
-    const row = findEventRow(model, event);
-    if (!row || !source.current) return null;
-    const bounds = (event.target as Element).closest("[role=treeitem]")!.getBoundingClientRect();
-    const fraction = (event.clientY - bounds.top) / bounds.height;
-    const position = findDropPosition(model, source.current, row, fraction);
+    const pointedRow = findEventRow(model, event);
+    if (!pointedRow || !drag.current) return null;
+    const { top, height } = (event.target as Element)
+      .closest("[role=treeitem]")!
+      .getBoundingClientRect();
+    const { scrollTop } = event.currentTarget as Element;
+    const { source, target } = drag.current;
+    // A row that a colleague's edit shifts under the pointer is not the user's choice.
+    const isUserScroll =
+      scrollTop !== target?.scrollTop && scrollTop !== model.scrollRequest.value.top;
+    const row = target?.top === top && !isUserScroll ? target.row : pointedRow;
+    drag.current.target = { row, top, scrollTop };
+    const position = findDropPosition(model, source, row, (event.clientY - top) / height);
     return position && { row, position };
   }
 
@@ -66,23 +83,28 @@ export function useDrag(editor: OutlineEditor) {
 
   const handlers = {
     onDragStart(event: DragEvent) {
-      source.current = findEventRow(model, event);
-      seen.current = source.current && editor.readNode(source.current.id);
+      const source = findEventRow(model, event);
+      drag.current = source && {
+        source,
+        base: model.workspace.bases.beginCommand(source.id),
+        seen: editor.readNode(source.id),
+      };
       event.dataTransfer!.effectAllowed = "move";
-      event.dataTransfer!.setData("application/x-keel-node", source.current?.id ?? "");
+      event.dataTransfer!.setData("application/x-keel-node", source?.id ?? "");
     },
     onDragEnter: handleDragOver,
     onDragOver: handleDragOver,
     onDrop(event: DragEvent) {
       const found = findDestination(event);
-      const [row, node] = [source.current, seen.current!];
       event.preventDefault();
       setDestination(null);
-      if (found && row)
-        model.runCommand(() => editor.dropNode(row, node, found.row, found.position));
+      if (!found) return;
+      const { source, base, seen } = drag.current!;
+      base.includeDestination(source.id);
+      model.runCommand(() => editor.dropNode(source, base, seen, found.row, found.position));
     },
     onDragEnd() {
-      source.current = undefined;
+      drag.current = undefined;
       setDestination(null);
     },
   };

@@ -4,12 +4,19 @@ import { IconButton } from "../widgets/icon";
 import { Menu } from "../widgets/menu";
 import { formatShortcut } from "../widgets/shortcut";
 import type { Workspace } from "../workspace";
-import { INSERT_SECTION, OUTLINE_COMMANDS, submitCommand } from "./commands";
+import {
+  beginCommand,
+  INSERT_SECTION,
+  OUTLINE_COMMANDS,
+  submitCommand,
+  type CommandStart,
+} from "./commands";
 import { OutlineEditor } from "./editor";
 import { handleShortcut } from "./keyboard";
 import { OutlineModel, ROW_HEIGHT } from "./model";
 import { Row } from "./row";
 import { TitleInput } from "./title-field";
+import { insertUnsavedRows, UnsavedRow } from "./unsaved-rows";
 import { findEventRow, useDrag } from "./use-drag";
 
 const OVERSCAN_ROW_COUNT = 10;
@@ -29,7 +36,7 @@ export function Outline({ workspace }: { workspace: Workspace }) {
   const editor = useMemo(() => new OutlineEditor(new OutlineModel(workspace)), [workspace]);
   const { model } = editor;
   const tree = useRef<HTMLDivElement>(null);
-  const [menu, setMenu] = useState<{ x: number; y: number; node?: NodeId } | null>(null);
+  const [menu, setMenu] = useState<{ x: number; y: number; start: CommandStart } | null>(null);
   const { handlers, destination } = useDrag(editor);
   const measureViewport = () =>
     model.setViewport(tree.current!.scrollTop, tree.current!.clientHeight);
@@ -46,7 +53,7 @@ export function Outline({ workspace }: { workspace: Workspace }) {
 
   function openMenuBelow(element: Element | null) {
     const bounds = (element ?? tree.current!).getBoundingClientRect();
-    setMenu({ x: bounds.left, y: bounds.bottom + 2 });
+    setMenu({ x: bounds.left, y: bounds.bottom + 2, start: beginCommand(editor) });
   }
 
   function handleKey(event: KeyboardEvent) {
@@ -65,10 +72,14 @@ export function Outline({ workspace }: { workspace: Workspace }) {
     event.preventDefault();
     if (!row) return;
     model.selectByPointer(row.id);
-    setMenu({ x: event.clientX, y: event.clientY, node: row.id });
+    setMenu({ x: event.clientX, y: event.clientY, start: beginCommand(editor, row.id) });
   }
 
   const { start, totalCount, rows } = model.window.value;
+  const unsavedSections = editor.unsavedSections.value;
+  const showsUnsaved = unsavedSections.length > 0 && workspace.isSavingStalled;
+  const shownRows = showsUnsaved ? insertUnsavedRows(rows, unsavedSections) : rows;
+  const rowCount = totalCount + shownRows.length - rows.length;
   const { top, height } = model.viewport.value;
   const selectedRow = model.findRow(model.selectedId.value);
   const namesByRow = groupNamesByRow(model);
@@ -102,23 +113,27 @@ export function Outline({ workspace }: { workspace: Workspace }) {
         onContextMenu={handleContextMenu}
         {...handlers}
       >
-        <div class="outline-rows" role="none" style={{ height: `${totalCount * ROW_HEIGHT}px` }}>
-          {rows
+        <div class="outline-rows" role="none" style={{ height: `${rowCount * ROW_HEIGHT}px` }}>
+          {shownRows
             .map((row, offset) => ({ row, index: start + offset }))
             .filter(
               ({ row, index }) =>
                 (index >= firstIndex && index <= lastIndex) || row === selectedRow,
             )
-            .map(({ row, index }) => (
-              <Row
-                key={row.id}
-                editor={editor}
-                row={row}
-                index={index}
-                names={namesByRow.get(row.id) ?? []}
-                dropPosition={destination?.node === row.id ? destination.position : undefined}
-              />
-            ))}
+            .map(({ row, index }) =>
+              "anchorId" in row ? (
+                <UnsavedRow key={row.id} editor={editor} section={row} index={index} />
+              ) : (
+                <Row
+                  key={row.id}
+                  editor={editor}
+                  row={row}
+                  index={index}
+                  names={namesByRow.get(row.id) ?? []}
+                  dropPosition={destination?.node === row.id ? destination.position : undefined}
+                />
+              ),
+            )}
           <TitleInput field={editor.titleField} />
         </div>
       </div>
@@ -133,7 +148,7 @@ export function Outline({ workspace }: { workspace: Workspace }) {
           items={OUTLINE_COMMANDS.map((command) => ({
             ...command,
             isDisabled: selectedRow !== undefined && command.isEnabled?.(selectedRow) === false,
-            run: () => submitCommand(editor, command, menu.node),
+            run: () => submitCommand(editor, command, menu.start),
           }))}
         />
       )}

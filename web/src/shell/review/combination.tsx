@@ -99,8 +99,8 @@ export function CombinationForm(props: CombinationFormProps) {
           workspace={workspace}
           isPrimary
           isDisabled={!combined}
-          action={() =>
-            workspace.submitReviewEdit({ op: "resolve", conflict: conflictId, ...combined! })
+          action={(base) =>
+            workspace.submitEdit(base, [{ op: "resolve", conflict: conflictId, ...combined! }])
           }
         >
           Save this text

@@ -8,6 +8,7 @@ import { PICTURE_TAG } from "../../page/pictures/element";
 import { formatPath, HighlightedText } from "../search";
 import { useQuery } from "../use-query";
 import { describeType, formatAuthor, formatCount, formatTime, formatTitle } from "../wording";
+import type { CommandBase } from "../command-base";
 import type { Workspace } from "../workspace";
 import { CombinationForm, ComparedText } from "./combination";
 import { explainConflict, type Explanation, type Resolution } from "./explain-conflict";
@@ -18,16 +19,21 @@ const CONTEXT_LENGTH = 60;
 const PRIORITY_LABELS = { number: "numbers differ", warning: "in a warning", normal: "" };
 
 /** Settles all conflicts of the group in one edit. */
-function resolveConflict(workspace: Workspace, { members }: ConflictGroup, resolution: Resolution) {
+function resolveConflict(
+  workspace: Workspace,
+  base: CommandBase,
+  { members }: ConflictGroup,
+  resolution: Resolution,
+) {
   const operations = members.map(({ id: conflict }): Operation =>
     "side" in resolution
       ? { op: "resolve", conflict, side: resolution.side }
       : { op: "dismiss", conflict },
   );
-  return workspace.submitReviewEdit(
+  return workspace.submitEdit(base, [
     ...operations,
     ...("side" in resolution ? [] : resolution.operations),
-  );
+  ]);
 }
 
 /** Several conflicts with one deletion are one decision: whether it stands. */
@@ -140,7 +146,7 @@ export function ConflictCard({
   const renderButton = (resolution: Resolution) => (
     <ActionButton
       workspace={workspace}
-      action={() => resolveConflict(workspace, conflict, resolution)}
+      action={(base) => resolveConflict(workspace, base, conflict, resolution)}
     >
       {resolution.label}
     </ActionButton>

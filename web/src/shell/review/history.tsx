@@ -79,7 +79,7 @@ function Timeline({ workspace, node }: { workspace: Workspace; node: NodeId }) {
     const reply = await workspace.trackSave(() =>
       api.requestJson<{ edit: string | null }>("POST", `/nodes/${node}/revert`, { body, headers }),
     );
-    if (reply.edit) workspace.page?.addUndoStep(reply.edit);
+    if (reply.edit) workspace.recordEdit(reply.edit);
   }
 
   async function moveBack({ edit, parent }: HistoryItem) {
@@ -141,7 +141,7 @@ function Timeline({ workspace, node }: { workspace: Workspace; node: NodeId }) {
                 {item.deleted && current.state !== "live" && (
                   <ActionButton
                     workspace={workspace}
-                    action={() => workspace.submitReviewEdit({ op: "restore", node })}
+                    action={(base) => workspace.submitEdit(base, [{ op: "restore", node }])}
                   >
                     Undo the deletion
                   </ActionButton>

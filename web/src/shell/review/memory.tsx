@@ -1,6 +1,8 @@
 import { useState } from "preact/hooks";
+import { ApiError } from "../../api/client";
 import type { ItemPage, MemoryItem, Operation } from "../../api/types";
 import { flattenScripts } from "../../page/clipboard/scripts";
+import type { CommandBase } from "../command-base";
 import { findDestination } from "../outline/destination";
 import { useQuery } from "../use-query";
 import { describeType, formatCount, formatOrigin, formatTitle } from "../wording";
@@ -21,8 +23,8 @@ function MemoryCard(props: { workspace: Workspace; item: MemoryItem; shownTitle:
   const { node, match } = item;
   const title = formatTitle({ type: item.type, title: shownTitle });
 
-  async function restoreNode(operation: Operation) {
-    await workspace.submitReviewEdit(operation);
+  async function restoreNode(base: CommandBase, operation: Operation) {
+    await workspace.submitEdit(base, [operation]);
     workspace.navigation.navigateTo(node);
     const [found] = match ? await workspace.api.getLocations([match.node]) : [];
     const rest = found && [...found.ancestors, found].find(({ state }) => state === "deleted");
@@ -36,12 +38,17 @@ function MemoryCard(props: { workspace: Workspace; item: MemoryItem; shownTitle:
     });
   }
 
-  async function restoreElsewhere() {
+  async function restoreElsewhere(base: CommandBase) {
     const target = await workspace.feedback.pickNode(`Restore “${title}” into`, true);
+    base.includeDestination(node);
     if (target && (await workspace.confirmDestination(target.id))) {
       const [restored] = await workspace.api.getLocations([node]);
+      if (restored!.state === "live" && !base.isSubjectChanged) {
+        const message = `Nothing was changed: someone has already restored “${title}”.`;
+        throw new ApiError(409, "moved", message);
+      }
       const parent = await findDestination(workspace.api, restored!, target);
-      await restoreNode({ op: "move", node, parent });
+      await restoreNode(base, { op: "move", node, parent });
     }
   }
 
@@ -62,10 +69,13 @@ function MemoryCard(props: { workspace: Workspace; item: MemoryItem; shownTitle:
         <blockquote>{flattenScripts(match) || match.label}</blockquote>
       )}
       <div class="card-actions">
-        <ActionButton workspace={workspace} action={() => restoreNode({ op: "restore", node })}>
+        <ActionButton
+          workspace={workspace}
+          action={(base) => restoreNode(base, { op: "restore", node })}
+        >
           Restore
         </ActionButton>
-        <ActionButton workspace={workspace} action={restoreElsewhere}>
+        <ActionButton workspace={workspace} action={restoreElsewhere} subject={node}>
           Restore into…
         </ActionButton>
       </div>

@@ -5,6 +5,7 @@ import type { NodeId } from "../../api/types";
 import { useQuery, type QueryResult } from "../use-query";
 import { Icon, type IconName } from "../widgets/icon";
 import { formatTitle } from "../wording";
+import type { CommandBase } from "../command-base";
 import type { Workspace } from "../workspace";
 
 export const PAGE_SIZE = 25;
@@ -85,7 +86,9 @@ export function NodeLinks({
 
 interface ActionButtonProps {
   workspace: Workspace;
-  action: () => Promise<unknown>;
+  action: (base: CommandBase) => Promise<unknown>;
+  /** The node for which `action` lets the user choose a destination. */
+  subject?: NodeId;
   isPrimary?: boolean;
   isDisabled?: boolean;
   children: ComponentChildren;
@@ -95,6 +98,7 @@ interface ActionButtonProps {
 export function ActionButton({
   workspace,
   action,
+  subject,
   isPrimary,
   isDisabled,
   children,
@@ -105,7 +109,8 @@ export function ActionButton({
     if (clickCount > 1) return;
     document.getElementById("review-panel")?.focus({ preventScroll: true });
     setBusy(true);
-    workspace.feedback.runAction(() => action().finally(() => setBusy(false)));
+    const base = workspace.bases.beginCommand(subject);
+    workspace.feedback.runAction(() => action(base).finally(() => setBusy(false)));
   }
   return (
     <button

@@ -115,6 +115,7 @@ class OpenApiTest {
       client.callApi("GET /pages/{id}", id, null);
       client.callApi("GET /nodes/{id}/history?limit=2", id, null);
     }
+    assertThat(client.callApi("GET /version", "", null).get("baseVersion").asText()).isNotEmpty();
     client.callApi(
         "PUT /presence", "", "{'session':'s','sequence':1,'path':['" + ids.get(0) + "']}");
     for (String route :
