@@ -1,0 +1,41 @@
+# A command carries the state at which its user began it
+
+## Problem
+
+A menu, dialog or drag stays open for seconds, and colleagues' edits keep arriving. Each command had its own guard, or none.
+Testers (models) found four faults: Delete in a menu removed a section that had just been moved in, Split divided another chapter,
+a pending move overrode a colleague's with no conflict, and a drop went to the row that had shifted under the pointer.
+Reading the code gave a fifth, which a test confirmed: New section took the version of the open *page*. That lacks the sites of
+nodes on other pages, so the section did not follow a sibling that a colleague had moved earlier.
+
+## Options
+
+Only the last was built; the others were rejected on paper.
+
+| Version to send | Objection |
+| --- | --- |
+| Read when the command starts | A stopped or slow peer answers with a later state. This was the old design of Delete, which needed an extra dialog after a stall. |
+| That of the outline's last window | The window is not read after text edits in collapsed rows, so a deletion would conflict with typing that is hours old. |
+| The starting version, always | The outline stays live, so a destination that was split meanwhile would resolve to its last part. Freezing the outline instead fails if the browser loses `dragend`. |
+| The version that the peer has announced to the tab | Chosen. |
+
+## Design
+
+`CommandBases` reads `GET /version` after each reset, and adds the id of each event. `beginCommand` takes that version without a
+request. `Workspace.submitEdit` requires the result, and `ActionButton` and `submitCommand` pass one to every command, so one
+without a base does not compile. The tab's own later edits are appended, so type-ahead conflicts with nothing.
+
+A move sees its source at the start and its destination at the end. `includeDestination` therefore advances the version up to
+the first event that changes the source, or the first reset. Commands that depend on a row's parent take it from the start,
+and are refused if it has changed. A drag keeps its target until the pointer leaves that row's screen position.
+
+The outline's own undo stacks are gone: they made the toolbar's Undo skip a move. Ctrl+Z in the outline now also undoes typing.
+
+## Results and limits
+
+`web/tests/shell/command-base.spec.ts` has 17 cases. 13 failed before; the other four guard against the rejected options.
+
+- A reset during a dialog stops the version there, so the move merges as an offline one would.
+- History's reverts go to `POST /nodes/{id}/revert`, which takes no base.
+- The version can be ahead of the outline by its refresh interval. A move checks the row's parent for that reason.
+- Each request of the shell names every site of the manual.
