@@ -12,8 +12,8 @@ export const LOST_UNDO_MESSAGE =
 
 export const SKIPPED_UNDO_NOTICE: Notice = {
   message:
-    "That step was left as it is where someone has changed it since. The History panel can " +
-    "restore earlier versions.",
+    "That step was left as it is where someone has changed it since, or where it is part of a " +
+    "conflict. Choose a side of a conflict instead; the History panel can restore earlier versions.",
   tone: "warning",
   key: "page",
 };

@@ -139,7 +139,7 @@ public final class EditBuilder {
       applyWithImpliedChanges(author, operation);
     }
     divideSpans(author, divider);
-    textReverter.updateConflicts();
+    sides.closeDeferredSides();
   }
 
   /** The copies have the present content, whatever the author of the request saw. */
@@ -229,7 +229,7 @@ public final class EditBuilder {
 
   /** Completes the texts that were changed so far, after which the builder holds no node. */
   public void finishTexts() {
-    textReverter.updateConflicts();
+    sides.closeDeferredSides();
     edit.texts.finish();
     textReverter.reset();
   }
@@ -357,6 +357,12 @@ public final class EditBuilder {
     UndoHistory history = workspace.undoHistory();
     List<Inverse> inverses = findInverses(undone);
     readReleases().checkRevertible(undone);
+    int firstCounter = undone.counter() - history.countIds(undone, edit.sites) + 1;
+    edit.includesUndoneEdit =
+        packedId -> {
+          Id id = edit.sites.unpack(packedId);
+          return id.site() == undone.site() && id.counter() >= firstCounter;
+        };
     String undoneAuthor = history.findAuthor(undone);
     edit.undoingAuthor =
         packedId -> {
@@ -382,7 +388,7 @@ public final class EditBuilder {
       return;
     }
     List<Id> restoredEntries = mergedCells.listRestoredEntries(inverses);
-    inverses.reversed().forEach(this::applyInverse);
+    textReverter.startUndo(inverses).reversed().forEach(this::applyInverse);
     for (Inverse inverse : inverses) {
       if (inverse instanceof Inverse.RevertDelete
           || inverse instanceof Inverse.RevertMove
@@ -400,7 +406,8 @@ public final class EditBuilder {
   }
 
   private void revertEdits(Operation.Revert revert) {
-    edit.undoingAuthor = id -> edit.hasSpent(id) || revert.isReverted().test(edit.sites.unpack(id));
+    edit.includesUndoneEdit = id -> revert.isReverted().test(edit.sites.unpack(id));
+    edit.undoingAuthor = id -> edit.hasSpent(id) || edit.includesUndoneEdit.test(id);
     List<Inverse> inverses = InverseDecoder.decode(revert.inverses(), edit.sites);
     CopiedCellReverter copiedCells = new CopiedCellReverter(edit, workspace.view(), inverses);
     applyInverses(inverses);
@@ -448,9 +455,7 @@ public final class EditBuilder {
           textReverter.revertMark(node, mark.markup(), mark.wasInserted());
       case Inverse.RevertEntry change ->
           setEntryPresent(node, change.entry(), !change.wasInserted());
-      case Inverse.RevertSideChange change ->
-          textReverter.revertSideChange(node, change, this::applyInverse);
-      case Inverse.Skipped _ -> {}
+      case Inverse.Skipped _, Inverse.RevertSideChange _ -> {}
     }
   }
 
@@ -462,10 +467,7 @@ public final class EditBuilder {
 
   private void setEntryPresent(Node node, Entry entry, boolean isPresent) {
     switch (entry) {
-      case Entry.TextSides side -> {
-        sides.setSideOpen(node, side, isPresent);
-        textReverter.keepSidesHidden(node);
-      }
+      case Entry.TextSides side -> textReverter.revertSide(node, side, isPresent);
       case Entry.KeepMarker _ -> {
         KeepMarkers keeps = new KeepMarkers(edit);
         if (keeps.prepareChange(node, isPresent)) {

@@ -74,6 +74,9 @@ final class MarkReverter {
                 Markups.countCharacters(markup, family.text, edit.sites) == 0
                     || Markups.countCharacters(added, family.text, edit.sites) > 0)
         .forEach(markup -> marks.cutMarkup(family, markup, added));
+    remains.stream()
+        .filter(rest -> Markups.countCharacters(rest, family.text, edit.sites) > 0)
+        .forEach(rest -> MarkOperations.insertErasure(edit, family, rest));
     getList(removed, family).addAll(remains);
     getList(changed, family).add(new Changed(added, remains));
   }

@@ -56,8 +56,7 @@ record StaleMarks(EditContext edit, Revision revision) {
             .findFirst()
             .orElse(family.id);
     HiddenSide side =
-        HiddenSide.of(id, family.id, number, after)
-            .withBaseDelta(HiddenSide.encodeBaseDelta(0, true));
+        HiddenSide.of(id, family.id, number, after);
     new SideOperations(edit)
         .setSideOpen(
             family,

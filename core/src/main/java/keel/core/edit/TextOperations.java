@@ -201,9 +201,6 @@ final class TextOperations {
       marks.removeEmptyMarks(family, splice.removed(), family.text);
     }
     SplicedRange range = SplicedRange.of(family, splice.removed(), splice.inserted(), edit.sites);
-    if (SideReverter.hasBaseOfSide(before, range)) {
-      edit.inverses.add(new Inverse.RevertSideChange(family.id, List.of(), List.of()));
-    }
     sides.closeEqualSides(range);
     edit.inverses.add(splice);
   }

@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -19,13 +20,14 @@ import keel.core.state.Node;
 import keel.core.state.OrderKeys;
 import keel.core.state.Text;
 import keel.core.text.Markups;
+import keel.core.text.TextRange;
 import keel.core.text.Words;
 import keel.core.tree.Joins;
 import keel.core.tree.TextDifference;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Undoes changes of text. It leaves alone a range that someone has changed since, together with the
+ * Undoes changes of text. It leaves alone a range that someone has changed since or that {@link UndoDisputes is disputed}, together with the
  * adjoining keystrokes that the same edit undoes, and reports that.
  */
 final class TextReverter {
@@ -35,40 +37,47 @@ final class TextReverter {
   private record Reverted(SplicedRange range, Text replaced, Inverse.RevertSplice splice) {}
 
   private final EditContext edit;
+  private final UndoDisputes disputes;
   private final TextOperations texts;
   private final SideOperations sideOperations;
   private final MarkReverter marks;
-  private final SideReverter sides;
   private final List<Reverted> reverted = new ArrayList<>();
-  private final List<Inverse> unrecordedSteps = new ArrayList<>();
-  private final List<Inverse.RevertMark> skippedMarkRemovals = new ArrayList<>();
   private @Nullable SplicedRange lastSkipped;
   private @Nullable Reverted lastSkippedStep;
 
-  // By family, the steps that updateConflicts has yet to consider.
-  private final Map<Long, List<Inverse.RevertSplice>> revertedSplices = new LinkedHashMap<>();
-  private final Map<Long, List<Inverse.RevertSplice>> skippedSplices = new LinkedHashMap<>();
-
-  /** The families whose sides the undone edits have changed, or had seen. */
-  private final Set<Long> keptFamilies = new HashSet<>();
-
-  /** The families in which this edit has hidden a side again, so its undo may show that side. */
-  private final Set<Long> redoneFamilies = new HashSet<>();
+  /** By family, the last splice of the undone edit, until the undo reaches it. */
+  private final Map<Long, Inverse.RevertSplice> nextSplices = new HashMap<>();
 
   TextReverter(EditContext edit, TextOperations texts, MarkOperations marks, SideOperations sides) {
-    this.sides = new SideReverter(edit, texts, marks, sides);
     this.edit = edit;
+    disputes = new UndoDisputes(edit);
     this.texts = texts;
     sideOperations = sides;
     this.marks = new MarkReverter(edit, marks);
   }
 
+  /** Starts the undo of one edit, and returns those of its {@code inverses} that it must apply. */
+  List<Inverse> startUndo(List<Inverse> inverses) {
+    List<Inverse> steps = disputes.skipDisputedChoices(inverses);
+    for (Inverse step : steps) {
+      if (step instanceof Inverse.RevertSplice splice) {
+        nextSplices.put(splice.node(), splice);
+      } else if (!(step instanceof Inverse.RevertMark
+          || step instanceof Inverse.RevertResize
+          || step instanceof Inverse.RevertEntry)) {
+        nextSplices.clear(); // It may change the paragraph of an earlier splice.
+      }
+    }
+    return steps;
+  }
+
   void revertSplice(Node family, Inverse.RevertSplice splice) {
+    nextSplices.remove(family.id);
     edit.texts.openText(family);
     SplicedRange range = SplicedRange.of(family, splice.removed(), splice.inserted(), edit.sites);
     Text current = family.text.slice(range.getStart(), range.getEnd());
     Reverted last = new Reverted(range, current, splice);
-    if (isUnchanged(range, current, splice)
+    if (isUnchanged(range, splice) && !hasChangedNumberMarks(range, splice)
         && (lastSkippedStep == null || !areAdjacent(lastSkippedStep, last))) {
       if (current.length() == 0 && (reverted.isEmpty() || !areAdjacent(reverted.getLast(), last))) {
         new EqualChanges(edit).keepOtherRemoval(range, splice.removed());
@@ -83,9 +92,6 @@ final class TextReverter {
         ranges.updateSides();
       }
       reverted.add(last);
-      if (family.hasKind(EntryKind.TEXT_SIDE)) {
-        revertedSplices.computeIfAbsent(family.id, _ -> new ArrayList<>()).add(splice);
-      }
       return;
     }
     lastSkippedStep = last;
@@ -95,109 +101,25 @@ final class TextReverter {
       repeatSplice(last);
       kept.add(last);
     }
-    kept.forEach(
-        step -> runForStep(step, () -> marks.restoreMarks(step.range.family(), step.replaced)));
-    for (Reverted step : kept.reversed()) {
-      skippedSplices.computeIfAbsent(step.splice.node(), _ -> new ArrayList<>()).add(step.splice);
-      revertedSplices.getOrDefault(step.splice.node(), new ArrayList<>()).remove(step.splice);
+    for (Reverted step : kept) {
+      marks.restoreMarks(step.range.family(), step.replaced);
+      edit.reportSkipped(step.range.locateStart(edit.nodes).text().node());
     }
     lastSkipped = lastSkipped == null ? range : range.extendOver(lastSkipped);
   }
 
   private void repeatSplice(Reverted step) {
-    runForStep(
-        step, () -> texts.replaceText(step.range.family(), step.splice.removed(), step.replaced));
+    texts.replaceText(step.range.family(), step.splice.removed(), step.replaced);
   }
 
-  /** Records the inverses of {@code change} only if those of {@code step} were recorded. */
-  private void runForStep(Reverted step, Runnable change) {
-    if (unrecordedSteps.contains(step.splice)) {
-      edit.runWithoutInverses(change);
-    } else {
-      change.run();
-    }
-  }
-
-  void revertSideChange(Node family, Inverse.RevertSideChange change, Consumer<Inverse> applier) {
+  /** A side stays open or closed if the undo leaves the text of its range alone. */
+  void revertSide(Node family, Entry.TextSides side, boolean isOpen) {
+    int[] upper = side.upperFamily() == family.id ? side.upper() : TextRange.MAX_KEY;
+    SplicedRange range = new SplicedRange(family, side.lower(), upper, edit.sites);
     edit.texts.openText(family);
-    keepSidesHidden(family);
-    List<Inverse.RevertSplice> skipped =
-        skippedSplices.computeIfAbsent(family.id, _ -> new ArrayList<>());
-    int skippedCount = skipped.size();
-    for (Inverse step : change.steps()) {
-      if (step instanceof Inverse.RevertEntry(_, Entry.TextSides entry, _)
-          && sides.isChangedPromotion(family, entry)) {
-        // The splices that this redo repeats in the range are skipped too.
-        lastSkipped =
-            new SplicedRange(
-                family, OrderKeys.getBoundAfter(entry.lower()), entry.upper(), edit.sites);
-        edit.reportSkipped(lastSkipped.locateStart(edit.nodes).text().node());
-        return;
-      }
+    if (!adjoinsSkipped(range) && !precedesSkippedSplice(range)) {
+      sideOperations.setSideOpen(family, side, isOpen);
     }
-    for (Inverse step : change.steps().reversed()) {
-      if (!change.splices().isEmpty()
-          && step instanceof Inverse.RevertEntry(_, Entry.TextSides entry, _)
-          && sides.hasRemovedBound(family, entry)) {
-        edit.reportSkipped(TextLocation.ofKey(edit.nodes, family.id, entry.upper()).text().node());
-        return;
-      }
-      if (skipped.size() == skippedCount) {
-        edit.runWithoutInverses(() -> applier.accept(step));
-        unrecordedSteps.add(step);
-      }
-    }
-    edit.inverses.addAll(change.splices());
-    if (change.splices().isEmpty() && !change.steps().isEmpty()) {
-      redoneFamilies.add(family.id);
-    }
-  }
-
-  void keepSidesHidden(Node family) {
-    revertedSplices.remove(family.id);
-    keptFamilies.add(family.id);
-  }
-
-  /**
-   * Call it after the edit's last undo. It applies the skipped steps to hidden sides, reports the
-   * others, and shows each side whose winner has been undone.
-   */
-  void updateConflicts() {
-    sideOperations.closeDeferredSides();
-    skippedSplices.forEach(
-        (id, splices) -> {
-          Node family = edit.nodes.getNode(id);
-          splices.removeAll(
-              sides.revertHiddenSides(
-                  family, splices, skippedMarkRemovals, keptFamilies.contains(id)));
-          for (Inverse.RevertSplice splice : splices) {
-            SplicedRange range =
-                SplicedRange.of(family, splice.removed(), splice.inserted(), edit.sites);
-            edit.reportSkipped(range.locateStart(edit.nodes).text().node());
-            if (redoneFamilies.contains(id)) {
-              // The redo has hidden a side for this splice, so that side is shown again.
-              Inverse.RevertSplice undone =
-                  new Inverse.RevertSplice(
-                      id,
-                      /* removed= */ splice.inserted(),
-                      /* inserted= */ splice.removed(),
-                      null,
-                      null);
-              edit.runWithoutInverses(() -> sides.promoteSide(family, undone));
-            }
-          }
-        });
-    revertedSplices.forEach(
-        (id, splices) ->
-            splices.forEach(splice -> sides.promoteSide(edit.nodes.getNode(id), splice)));
-    skippedSplices.clear();
-    skippedMarkRemovals.clear();
-    revertedSplices.clear();
-    keptFamilies.clear();
-    for (long id : redoneFamilies) {
-      edit.inverses.removeIf(new Inverse.RevertSideChange(id, List.of(), List.of())::equals);
-    }
-    redoneFamilies.clear();
   }
 
   void reset() {
@@ -221,10 +143,7 @@ final class TextReverter {
   void revertMark(Node family, Entry.Markup markup, boolean wasInserted) {
     SplicedRange range = new SplicedRange(family, markup.first(), markup.last(), edit.sites);
     edit.texts.openText(family);
-    if (adjoinsSkipped(range)) {
-      if (!wasInserted) {
-        skippedMarkRemovals.add(new Inverse.RevertMark(family.id, markup, false));
-      }
+    if (adjoinsSkipped(range) || precedesSkippedSplice(range)) {
       return;
     }
     if (wasInserted) {
@@ -314,7 +233,6 @@ final class TextReverter {
     repeated.forEach(this::repeatSplice);
     for (Reverted step : repeated) {
       marks.restoreMarks(step.range.family(), step.replaced);
-      revertedSplices.getOrDefault(step.splice.node(), new ArrayList<>()).remove(step.splice);
     }
   }
 
@@ -328,7 +246,19 @@ final class TextReverter {
     return TextLocation.findSurroundingsOfBreak(edit.nodes, previous, member);
   }
 
-  private boolean isUnchanged(SplicedRange range, Text current, Inverse.RevertSplice splice) {
+  /** Removing and restoring a mark at {@code markRange} would change how it nests. */
+  private boolean precedesSkippedSplice(SplicedRange markRange) {
+    Inverse.RevertSplice splice = nextSplices.get(markRange.family().id);
+    if (splice == null) {
+      return false;
+    }
+    SplicedRange range =
+        SplicedRange.of(markRange.family(), splice.removed(), splice.inserted(), edit.sites);
+    return range.adjoins(markRange, edit.nodes) && !isUnchanged(range, splice);
+  }
+
+  private boolean isUnchanged(SplicedRange range, Inverse.RevertSplice splice) {
+    Text current = range.family().text.slice(range.getStart(), range.getEnd());
     if (!TextDifference.compute(current, splice.inserted(), edit.sites).isEmpty()
         || !range.isContiguous(edit.nodes)
         || adjoinsSkipped(range)
@@ -340,20 +270,28 @@ final class TextReverter {
     if (splice.before() == null || splice.after() == null) {
       return true;
     }
-    Surroundings earlier = new Surroundings(splice.before(), splice.after());
-    Surroundings words = range.findSurroundings(edit.nodes);
-    if (splice.markHash() != 0
-        && splice.markHash() != range.hashNumberMarks(words, splice.removed())
-        && words.hasEdgeWordsOf(earlier)
-        && Stream.of(current, splice.removed())
-            .anyMatch(text -> extendsWord(text.getCharacters(), words))) {
+    if (disputes.isDisputed(range)) {
       return false;
     }
+
+    Surroundings earlier = new Surroundings(splice.before(), splice.after());
+    Surroundings words = range.findSurroundings(edit.nodes);
     // After a skipped step, changed words may be the replacement of the text that was skipped.
     return lastSkipped != null
         ? words.equals(earlier)
         : words.allowsReplacement(
             current.getCharacters(), splice.removed().getCharacters(), earlier);
+  }
+
+  private boolean hasChangedNumberMarks(SplicedRange range, Inverse.RevertSplice splice) {
+    if (splice.markHash() == 0 || splice.before() == null || splice.after() == null) {
+      return false;
+    }
+    Surroundings words = range.findSurroundings(edit.nodes);
+    return splice.markHash() != range.hashNumberMarks(words, splice.removed())
+        && words.hasEdgeWordsOf(new Surroundings(splice.before(), splice.after()))
+        && Stream.of(splice.inserted(), splice.removed())
+            .anyMatch(text -> extendsWord(text.getCharacters(), words));
   }
 
   private static boolean extendsWord(String characters, Surroundings words) {

@@ -33,7 +33,7 @@ final class PatchBuilder {
       marksByFamily.computeIfAbsent(family.id, _ -> new MarkMerger(family, heads, sites));
     }
     for (MarkMerger marks : marksByFamily.values()) {
-      UndoRecords.revertWithdrawnPromotions(marks.family, cells, heads, sites, extender, patch);
+      UndoRecords.listWithdrawnBases(marks.family, cells, heads, sites, extender, patch);
     }
     addMarks(hunks);
     for (int index = 0; index < cells.size(); ) {

@@ -66,14 +66,12 @@ final class SideBuilder {
         entries.stream().filter(Entry.TextSides::isClosed).toList();
     Set<VersionKey> listedVersions = new HashSet<>();
     SideIndex index = new SideIndex(family);
-    List<Entry.TextSides> continued = new ArrayList<>(0);
     for (Entry.TextSides entry : entries) {
       if (entry.isClosed() || !overlapsHunk(entry)) {
         continue;
       }
       if (isInHunk(entry) && isContinued(entry)) {
         removeEntry(entry, patch);
-        continued.add(entry);
       } else if (hasAllShownWords(entry)) {
         index.listOpenSides(entry).forEach(side -> listedVersions.add(createKey(side)));
       }
@@ -95,7 +93,7 @@ final class SideBuilder {
         closing.removeIf(closed -> !SideIndex.closes(closed, entry, side));
         if (closing.isEmpty() || losesWord) {
           closing.forEach(closed -> removeEntry(closed, patch));
-          entry.sides().add(side.withBaseDelta(computeBaseDelta(branch, continued)));
+          entry.sides().add(side);
         }
       }
     }
@@ -106,56 +104,6 @@ final class SideBuilder {
           .insertedEntries()
           .add(new Patch.Item<>(family.id, Confirmations.createConfirmation(entry, shown)));
     }
-  }
-
-  /**
-   * Returns 0 if the base is unknown or has several paragraphs, or if several authors made the same
-   * change. What the winner has seen only as a hidden side is no part of it, so a version keeps the
-   * base of the side that it continues.
-   */
-  private long computeBaseDelta(Branch branch, List<Entry.TextSides> continued) {
-    Branch winner = hunk.sides().getFirst();
-    if (!hunk.showsFirstSide()
-        || hunk.sharedSides().contains(branch)
-        || !cells.getFirst().range.equals(cells.getLast().range)) {
-      return 0;
-    }
-    List<DisputedMark> disputed =
-        DisputedMark.listAll(family, heads, sites).stream()
-            .filter(mark -> cells.stream().anyMatch(mark::coversCell))
-            .toList();
-    boolean hasMarkChange = disputed.stream().anyMatch(mark -> mark.isChangedBy(branch, winner));
-    if (hasMarkChange && disputed.stream().anyMatch(mark -> mark.isChangedBy(winner, branch))) {
-      return 0;
-    }
-    long delta = 0;
-    Set<Cell> inherited = Set.of();
-    for (Entry.TextSides entry : continued) {
-      List<HiddenSide> own =
-          entry.sides().stream()
-              .filter(side -> getViewers(side.author()).get(branch.head()))
-              .toList();
-      if (own.size() == 1
-          && own.getFirst().baseDelta() != 0
-          && getViewers(entry.id()).intersects(winner.knowledge())) {
-        delta = own.getFirst().hashBase(sites);
-        hasMarkChange |= own.getFirst().hasMarkChange();
-        inherited = Set.copyOf(Confirmations.listCells(entry, family, cells, sites));
-      }
-    }
-    for (Cell cell : cells) {
-      boolean isInBase = !inherited.contains(cell) && cell.isInBase(branch, winner);
-      if ((cell.text.length() == 0 && (isInBase || cell.isIn(branch)))
-          || cell.hasEqualRemovalsIn(branch)
-          || (isInBase && cell.isHiddenByMerge(winner, branch))
-          || (!inherited.contains(cell) && cell.isChangedByMergeIn(winner))) {
-        return 0;
-      }
-      if (isInBase != cell.isIn(branch)) {
-        delta += (isInBase ? 1 : -1) * cell.text.hashIdentities(sites);
-      }
-    }
-    return HiddenSide.encodeBaseDelta(delta, hasMarkChange);
   }
 
   /** An equal text that replaces fewer words is another version. */

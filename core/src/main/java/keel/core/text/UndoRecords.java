@@ -16,10 +16,9 @@ import keel.core.state.SiteTable;
 import keel.core.state.Text;
 
 /**
- * The closed sides that an undo writes. A <i>promotion</i> closes a hidden side that is shown
+ * The closed sides that an undo of format 3 wrote. A <i>promotion</i> closes a hidden side that is shown
  * because the shown one was undone. A <i>withdrawal</i> closes a hidden side that was undone, and
- * has its base as the second side. A merge reverts a withdrawn side that a concurrent version
- * shows.
+ * has its base as the second side.
  */
 public final class UndoRecords {
   // The text of a last side without keys; see Confirmations.
@@ -28,22 +27,9 @@ public final class UndoRecords {
 
   private UndoRecords() {}
 
-  public static List<HiddenSide> createPromotion(HiddenSide side) {
-    return List.of(side, new HiddenSide(side.author(), PROMOTION_FLAG, List.of(), List.of()));
-  }
-
-  public static List<HiddenSide> createWithdrawal(HiddenSide side, HiddenSide base) {
-    return List.of(
-        side, base, new HiddenSide(side.author(), WITHDRAWAL_FLAG, List.of(), List.of()));
-  }
-
-  public static boolean isPromotion(TextSides entry) {
-    return hasFlag(entry, PROMOTION_FLAG);
-  }
-
   /** Returns the sides that are listed once {@code entry} is opened again. */
   public static List<HiddenSide> listReopenedSides(TextSides entry) {
-    return isPromotion(entry) || hasFlag(entry, WITHDRAWAL_FLAG)
+    return hasFlag(entry, PROMOTION_FLAG) || hasFlag(entry, WITHDRAWAL_FLAG)
         ? entry.sides().subList(0, 1)
         : entry.sides();
   }
@@ -59,29 +45,13 @@ public final class UndoRecords {
         .orElse(winner);
   }
 
-  /** Returns {@code winner}, and the author of each side that a promotion has shown instead. */
-  public static LongStream streamWinners(Node family, long winner) {
-    return LongStream.concat(
-        LongStream.of(winner),
-        listEntries(family, PROMOTION_FLAG).stream()
-            .filter(entry -> entry.winner() == winner)
-            .mapToLong(entry -> entry.sides().getFirst().author()));
-  }
-
-  /** Returns whether {@code side} has a character that its author has withdrawn from another. */
-  public static boolean hasWithdrawnText(Node family, HiddenSide side, SiteTable sites) {
-    Text text = side.toText(sites);
-    return listEntries(family, WITHDRAWAL_FLAG).stream()
-        .anyMatch(withdrawal -> hasWithdrawnKey(text, withdrawal, sites));
-  }
-
   public static boolean hasFlag(TextSides entry, String flag) {
     HiddenSide last = entry.sides().getLast();
     return last.text().equals(flag) && last.sources().isEmpty();
   }
 
-  /** Shows the base of each such side, or lists it if the shown text has changed. */
-  static void revertWithdrawnPromotions(
+  /** Lists the base of each withdrawn side that a concurrent version shows. */
+  static void listWithdrawnBases(
       Node family,
       List<Cell> cells,
       Heads heads,
@@ -108,7 +78,6 @@ public final class UndoRecords {
         reverted.add(withdrawal);
       }
       for (TextSides entry : reverted) {
-        List<Cell> range = Confirmations.listCells(entry, family, cells, sites);
         TextSides opened =
             extender.extendEntry(
                 family,
@@ -121,11 +90,7 @@ public final class UndoRecords {
                     false,
                     List.of(base)),
                 viewers);
-        if (isChosen(withdrawal, family, sites)
-            || !opened.sides().equals(List.of(base))
-            || !tryShowBase(cells, range, entry.sides().getFirst(), base, sites)) {
-          patch.insertedEntries().add(new Patch.Item<>(family.id, opened));
-        }
+        patch.insertedEntries().add(new Patch.Item<>(family.id, opened));
       }
     }
   }
@@ -142,22 +107,6 @@ public final class UndoRecords {
         .anyMatch(createWithdrawnKeyFilter(withdrawal, sites));
   }
 
-  /** Returns whether a confirmation has a character that {@code withdrawal} took back. */
-  private static boolean isChosen(TextSides withdrawal, Node family, SiteTable sites) {
-    return family.<TextSides>getList(EntryKind.TEXT_SIDE).stream()
-        .filter(Confirmations::isConfirmation)
-        .anyMatch(
-            entry ->
-                hasWithdrawnKey(
-                    entry.sides().getFirst().toText(family.id, sites), withdrawal, sites));
-  }
-
-  private static boolean hasWithdrawnKey(Text text, TextSides withdrawal, SiteTable sites) {
-    return IntStream.range(0, text.length())
-        .mapToObj(text::getKey)
-        .anyMatch(createWithdrawnKeyFilter(withdrawal, sites));
-  }
-
   private static Predicate<int[]> createWithdrawnKeyFilter(TextSides withdrawal, SiteTable sites) {
     Text side = withdrawal.sides().getFirst().toText(sites);
     Text base = withdrawal.sides().get(1).toText(sites);
@@ -166,33 +115,6 @@ public final class UndoRecords {
 
   private static boolean hasKey(Text text, int[] key, SiteTable sites) {
     return text.getRank(key, sites) < text.getRankAfter(key, sites);
-  }
-
-  private static boolean tryShowBase(
-      List<Cell> cells, List<Cell> range, HiddenSide promoted, HiddenSide base, SiteTable sites) {
-    Text text = base.toText(sites);
-    List<Cell> baseCells =
-        range.stream().filter(cell -> hasKey(text, cell.getFirstKey(), sites)).toList();
-    if (promoted.author() != base.author()
-        || promoted.hasMarkChange()
-        || !promoted.hasBase(text, sites)
-        || !Cell.renderShown(range).equals(promoted.text())
-        || range.stream().map(cell -> cell.range).distinct().count() != 1
-        || startsWithWord(cells.subList(0, cells.indexOf(range.getFirst())).reversed())
-        || startsWithWord(cells.subList(cells.indexOf(range.getLast()) + 1, cells.size()))
-        || baseCells.stream().mapToInt(cell -> cell.text.length()).sum() != text.length()) {
-      return false;
-    }
-    range.forEach(cell -> cell.isShown = false);
-    baseCells.forEach(cell -> cell.isShown = true);
-    return true;
-  }
-
-  private static boolean startsWithWord(List<Cell> cells) {
-    return cells.stream()
-        .filter(cell -> cell.isShown || cell.isStoredBreak())
-        .limit(1)
-        .anyMatch(Cell::isWordPart);
   }
 
   private static List<TextSides> listEntries(Node family, String flag) {

@@ -19,7 +19,6 @@ class KnownTextFaultsTest {
   }
 
   @Test
-  @ExpectedToFail
   void editAndItsUndoChangeNoText() {
     assertHistoriesPass(WorkloadType.TRACED_WORDS, 125266, 9030390);
   }

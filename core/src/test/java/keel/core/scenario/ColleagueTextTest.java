@@ -284,16 +284,6 @@ class ColleagueTextTest {
   }
 
   @Test
-  void undoOfShownSideShowsTheOtherSide() {
-    createPeers("to 50 Nm");
-    first.replaceText("t", "50", "55");
-    Id edit = second.replaceText("t", "50", "60");
-    mergeText();
-    second.undoEdit(edit);
-    assertThat(mergeText()).isEqualTo("to 55 Nm");
-  }
-
-  @Test
   void equalChoicesOfASideWithABreakSplitOnce() {
     createPeers("to 50' u'Nm now");
     first.replaceText("t", "50", "55");

@@ -77,12 +77,11 @@ class ConflictChoiceTest {
     Id insertion = first.spliceText("u", 4, 0, "1");
     second.replaceText("u", "40", "82");
     Peer.synchronize(peers);
-    first.undoEdit(insertion);
+    assertThat(first.document.listSkippedNodes(first.undoEdit(insertion))).hasSize(1);
     second.apply(new Operation.Resolve(getConflictId(second), 1));
     Peer.synchronize(peers);
-
     assertThat(first.getText("u")).isEqualTo("Use 140 Nm here.");
-    assertThat(first.describeConflicts()).containsExactly("concurrent_text:u");
+    assertThat(first.describeConflicts()).isEmpty();
   }
 
   @Test
@@ -184,7 +183,6 @@ class ConflictChoiceTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void skippedUndoOfAChoiceListsNoConflictWithTheChosenSide() {
     first.replaceText("u", "40", "61");
     second.replaceText("u", "40", "62");

@@ -142,14 +142,23 @@ class MarkedValueTest {
 
   @ParameterizedTest
   @MethodSource("listValues")
-  void undoAfterTheMergeShowsTheOtherAuthorsValue(Value value) {
+  void undoAfterTheMergeIsSkippedOrShowsTheOtherAuthorsValue(Value value) {
     for (int author : List.of(0, 1)) {
       checkPairs(
           value,
           pair -> {
+            Peer peer = pair.getPeer(author);
+            String merged = describeValue(peer);
+            List<Conflict> conflicts = peer.document.listConflicts();
             Id undo = pair.undoCorrection(author);
-            pair.expectUndone(author);
-            pair.getPeer(author).undoEdit(undo);
+            if (conflicts.isEmpty()) {
+              pair.expectUndone(author);
+            } else {
+              assertThat(peer.document.listSkippedNodes(undo)).hasSize(1);
+              pair.expectValue(List.of(merged));
+              assertThat(peer.document.listConflicts()).isEqualTo(conflicts);
+            }
+            peer.undoEdit(undo);
             pair.expectValue(pair.authored);
           });
     }

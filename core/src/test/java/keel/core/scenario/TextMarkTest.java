@@ -280,7 +280,7 @@ class TextMarkTest {
   }
 
   @Test
-  void hiddenMarkReturnsWhenBothChangesOfTextAreUndone() {
+  void hiddenMarkCanBeChosenAfterBothUndosAreSkipped() {
     createPeers("Limit 106 Pa", "");
     first.addMark("t", "6", "sup");
     Id unit = first.replaceText("t", "Pa", "bar");
@@ -290,19 +290,21 @@ class TextMarkTest {
     first.undoEdit(unit);
     mergeText();
     second.undoEdit(digit);
-    assertThat(mergeText()).isEqualTo("Limit 10^6 Pa");
+    assertThat(mergeText()).isEqualTo("Limit 206 Pa");
+    first.apply(new Operation.Resolve(first.document.listConflicts().getFirst().id(), 1));
+    assertThat(mergeText()).isEqualTo("Limit 10^6 bar");
     assertThat(first.describeConflicts()).isEmpty();
   }
 
   @Test
-  void undoOfAHiddenMarkClosesItsConflict() {
+  void undoOfAHiddenMarkIsSkipped() {
     createPeers("Limit 106 Pa", "");
     Id mark = first.addMark("t", "6", "sup");
     second.replaceText("t", "1", "2");
     mergeText();
-    first.undoEdit(mark);
+    assertThat(first.document.listSkippedNodes(first.undoEdit(mark))).hasSize(1);
     assertThat(mergeText()).isEqualTo("Limit 206 Pa");
-    assertThat(first.describeConflicts()).isEmpty();
+    assertThat(first.describeConflicts()).containsExactly("concurrent_text:t");
   }
 
   @Test

@@ -30,7 +30,7 @@ class TextPruningTest {
   }
 
   @Test
-  void undoOfShownSideIsAcceptedWhenTheHiddenSideIsIncomplete() {
+  void undoOfShownSideIsSkippedWhenTheHiddenSideIsIncomplete() {
     List<Peer> peers = createPeers("Set it to 150 Nm");
     Peer pruner = peers.getFirst();
     pruner.replaceText("p", "1", "");
@@ -40,9 +40,8 @@ class TextPruningTest {
     Peer.synchronize(peers);
     assertThat(listSides(pruner)).containsExactly("Set it to 590 Nm", "[…] it to […]55 Nm");
 
-    pruner.undoEdit(edit);
-
-    assertThat(pruner.getText("p")).isEqualTo("Set it to 50 Nm");
+    assertThat(pruner.document.listSkippedNodes(pruner.undoEdit(edit))).hasSize(1);
+    assertThat(pruner.getText("p")).isEqualTo("Set it to 590 Nm");
     assertThat(listSides(pruner)).hasSize(2);
   }
 

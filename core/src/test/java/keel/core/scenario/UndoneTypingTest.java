@@ -9,49 +9,59 @@ import keel.core.Operation;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.cartesian.CartesianTest;
+import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 
-/** Typing that its author has undone yields to a concurrent edit. */
+/** Typing that its author has undone yields to a concurrent edit. Once they conflict, the undo is skipped. */
 class UndoneTypingTest {
   private final List<Peer> peers = Scenario.createPeers("R(S(t'Set 50 Nm'))", 2);
   private final Peer colleague = peers.getFirst();
   private final Peer author = peers.getLast();
 
+  /** Bit 0 of each mask undoes the first key of a side, and bit 1 its second key. */
+  @CartesianTest
+  void undoAndRedoOfEitherSideAreSkipped(
+      @Values(ints = {0, 1, 2, 3}) int hiddenMask,
+      @Values(ints = {0, 1, 2, 3}) int shownMask,
+      @Values(booleans = {false, true}) boolean storesMerge) {
+    List<Id> hiddenKeys =
+        List.of(colleague.replaceText("t", "50", "6"), colleague.spliceText("t", 5, 0, "0"));
+    List<Id> shownKeys =
+        List.of(author.replaceText("t", "50", "7"), author.spliceText("t", 5, 0, "5"));
+    assertSides("Set 75 Nm", "Set 60 Nm");
+    if (storesMerge) {
+      author.undoEdit(author.spliceText("t", 0, 0, "Then "));
+      author.restart();
+      Peer.synchronize(peers);
+    }
+    assertUndosAreSkipped(colleague, hiddenKeys, hiddenMask);
+    assertUndosAreSkipped(author, shownKeys, shownMask);
+    assertSides("Set 75 Nm", "Set 60 Nm");
+  }
+
   @Test
-  void undoOfLiveKeysShowsTheOtherValueAndRedoReopensTheConflict() {
+  void undoOfLiveKeysInAConflictIsSkipped() {
     Id firstKey = typeKey(4, 2, "7");
     colleague.replaceText("t", "50", "60");
     Peer.synchronize(peers);
     Id secondKey = typeKey(5, 0, "5");
-    assertMerge("Set 75 Nm", 1);
-    Id undo = author.apply(new Operation.Undo(secondKey), new Operation.Undo(firstKey));
-    assertMerge("Set 60 Nm", 0);
-    Id redo = author.undoEdit(undo);
-    assertMerge("Set 75 Nm", 1);
-    author.undoEdit(redo);
-    assertMerge("Set 60 Nm", 0);
+    assertSkipped(
+        author, author.apply(new Operation.Undo(secondKey), new Operation.Undo(firstKey)));
+    assertSides("Set 75 Nm", "Set 60 Nm");
   }
 
   @Test
-  void partlyUndoneSideStaysShown() {
-    undoLastKeyOfShownSide();
-    assertMerge("Set 5 Nm", 1);
-  }
-
-  @Test
-  void undoOfEachKeyShowsTheOtherValue() {
-    author.undoEdit(undoLastKeyOfShownSide());
-    assertMerge("Set 60 Nm", 0);
-  }
-
-  /** Returns the edit of the shown side that is not undone. */
-  private Id undoLastKeyOfShownSide() {
+  void undoOfAChoiceThatIsDisputedAgainIsSkipped() {
     colleague.replaceText("t", "50", "60");
-    Id deletion = author.spliceText("t", 5, 1, "");
-    Id insertion = author.spliceText("t", 5, 0, "8");
-    assertMerge("Set 58 Nm", 1);
-    author.undoEdit(insertion);
+    author.replaceText("t", "50", "75");
     Peer.synchronize(peers);
-    return deletion;
+    Id choice =
+        author.apply(new Operation.Resolve(author.document.listConflicts().getFirst().id(), 1));
+    colleague.replaceText("t", "75", "80");
+    Peer.synchronize(peers);
+    List<Conflict> conflicts = author.document.listConflicts();
+    assertSkipped(author, author.undoEdit(choice));
+    assertThat(author.document.listConflicts()).hasSize(1).isEqualTo(conflicts);
   }
 
   @ParameterizedTest
@@ -88,65 +98,6 @@ class UndoneTypingTest {
   }
 
   @Test
-  void undoOfOneOfThreeSidesShowsAnother() {
-    List<Peer> authors = Scenario.createPeers("R(t'50')", 3);
-    authors.get(0).replaceText("t", "50", "60");
-    authors.get(1).replaceText("t", "50", "70");
-    Id edit = authors.get(2).replaceText("t", "50", "80");
-    Peer.synchronize(authors);
-    authors.get(2).undoEdit(edit);
-    assertThat(authors.get(2).getText("t")).isIn("60", "70");
-  }
-
-  @Test
-  void undoOfBothSidesShowsTheOriginalValue() {
-    Id hiddenEdit = colleague.replaceText("t", "50", "60");
-    Id shownEdit = author.replaceText("t", "50", "75");
-    Peer.synchronize(peers);
-    colleague.undoEdit(hiddenEdit);
-    Peer.synchronize(peers);
-    author.undoEdit(shownEdit);
-    Peer.synchronize(peers);
-    assertThat(author.getText("t")).isEqualTo("Set 50 Nm");
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void concurrentUndosOfBothSidesShowTheOriginalValue(boolean storesMerge) {
-    Id hiddenEdit = colleague.replaceText("t", "50", "60");
-    Id shownEdit = author.replaceText("t", "50", "75");
-    assertMerge("Set 75 Nm", 1);
-    if (storesMerge) {
-      author.undoEdit(author.spliceText("t", 0, 0, "Then "));
-      author.restart();
-      Peer.synchronize(peers);
-    }
-    colleague.undoEdit(hiddenEdit);
-    author.undoEdit(shownEdit);
-    assertMerge("Set 50 Nm", 0);
-    author.spliceText("t", 0, 0, "Then do it. ");
-    colleague.spliceText("t", 9, 0, " dry");
-    assertMerge("Then do it. Set 50 Nm dry", 0);
-  }
-
-  @Test
-  void undoOfEachHiddenKeyWithdrawsTheSideAndRedoListsItAgain() {
-    Id firstKey = colleague.replaceText("t", "50", "6");
-    Id secondKey = colleague.spliceText("t", 5, 0, "0");
-    author.replaceText("t", "50", "7");
-    author.spliceText("t", 5, 0, "5");
-    assertMerge("Set 75 Nm", 1);
-    assertThat(colleague.document.listSkippedNodes(colleague.undoEdit(secondKey))).isEmpty();
-    Id undo = colleague.undoEdit(firstKey);
-    assertMerge("Set 75 Nm", 0);
-    colleague.undoEdit(undo);
-    assertMerge("Set 75 Nm", 1);
-    assertThat(author.document.listConflicts().getFirst().sides())
-        .extracting(Conflict.Side::value)
-        .containsExactly("Set 75 Nm", "Set 6 Nm");
-  }
-
-  @Test
   void undoOfTypingAfterTheConflictKeepsTheOtherSideHidden() {
     colleague.replaceText("t", "50", "60");
     author.spliceText("t", 6, 0, "0");
@@ -157,23 +108,23 @@ class UndoneTypingTest {
   }
 
   @Test
-  void revertOfAHiddenSideClosesTheConflict() {
+  void revertOfAHiddenSideIsSkipped() {
     Id hiddenEdit = colleague.replaceText("t", "5", "6");
     author.replaceText("t", "0", "5");
     assertMerge("Set 55 Nm", 1);
-    colleague.revertEdits(hiddenEdit);
-    assertMerge("Set 55 Nm", 0);
+    assertSkipped(colleague, colleague.revertEdits(hiddenEdit));
+    assertSides("Set 55 Nm", "Set 60 Nm");
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"", "60 "})
-  void sideThatAnUndoShowsYieldsToItsAuthorsOfflineUndo(String replacement) {
+  void offlineUndoLeavesAStoredConflictListed(String replacement) {
     Id hiddenEdit = colleague.replaceText("t", "50 ", replacement);
     Id shownEdit = author.spliceText("t", 6, 0, "0");
     author.receiveEdits(colleague.log);
-    author.undoEdit(shownEdit);
+    assertSkipped(author, author.undoEdit(shownEdit));
     colleague.undoEdit(hiddenEdit);
-    assertMerge("Set 50 Nm", 0);
+    assertSides("Set 500 Nm", replacement.isEmpty() ? "Set Nm" : "Set 50 Nm");
   }
 
   @ParameterizedTest
@@ -191,38 +142,32 @@ class UndoneTypingTest {
         .containsExactly("70", replacement);
   }
 
-  @Test
-  void undoOfARedoShowsNoSideThatWasWithdrawnSince() {
-    Id hiddenEdit = colleague.replaceText("t", "50", "60");
-    Id shownEdit = author.replaceText("t", "50", "75");
-    Peer.synchronize(peers);
-    Id redo = author.undoEdit(author.undoEdit(shownEdit));
-    assertMerge("Set 75 Nm", 1);
-    colleague.undoEdit(hiddenEdit);
-    Peer.synchronize(peers);
-    author.undoEdit(redo);
-    assertMerge("Set 50 Nm", 0);
-  }
-
-  @Test
-  void redoOfAHiddenSideListsItWithItsOwnUnit() {
-    Id hiddenEdit = colleague.replaceText("t", "50", "60");
-    author.replaceText("t", "50", "75");
-    Peer.synchronize(peers);
-    Id undo = colleague.undoEdit(hiddenEdit);
-    author.replaceText("t", "75 Nm", "44 lbf");
-    Peer.synchronize(peers);
-    assertThat(colleague.document.listSkippedNodes(colleague.undoEdit(undo))).isEmpty();
-    assertMerge("Set 44 lbf", 1);
-    assertThat(author.document.listConflicts().getFirst().sides())
-        .extracting(Conflict.Side::value)
-        .containsExactly("Set 44 lbf", "Set 60 Nm");
-  }
-
   private Id typeKey(int offset, int deleteCount, String key) {
     return author.apply(
         new Operation.Splice(
             author.getId("t"), offset, deleteCount, key, author.getRevision("t"), "cursor"));
+  }
+
+  private static void assertUndosAreSkipped(Peer peer, List<Id> edits, int mask) {
+    for (int index = edits.size() - 1; index >= 0; index--) {
+      if ((mask & (1 << index)) != 0) {
+        Id undo = peer.undoEdit(edits.get(index));
+        assertSkipped(peer, undo);
+        assertThat(peer.getText("t")).isEqualTo("Set 75 Nm");
+        peer.undoEdit(undo);
+      }
+    }
+  }
+
+  private static void assertSkipped(Peer peer, Id undo) {
+    assertThat(peer.document.listSkippedNodes(undo)).containsExactly(peer.getId("t"));
+  }
+
+  private void assertSides(String shownText, String hiddenText) {
+    assertMerge(shownText, 1);
+    assertThat(author.document.listConflicts().getFirst().sides())
+        .extracting(Conflict.Side::value)
+        .containsExactly(shownText, hiddenText);
   }
 
   private void assertMerge(String expectedText, int conflictCount) {
