@@ -28,12 +28,13 @@ without a base does not compile. The tab's own later edits are appended, so type
 A move sees its source at the start and its destination at the end. `includeDestination` therefore advances the version up to
 the first event that changes the source, or the first reset. Commands that depend on a row's parent take it from the start,
 and are refused if it has changed. A drag keeps its target until the pointer leaves that row's screen position.
+A first version also kept the dragged row itself, and so ignored a drop on the row that replaced it; any movement now ends that.
 
 The outline's own undo stacks are gone: they made the toolbar's Undo skip a move. Ctrl+Z in the outline now also undoes typing.
 
 ## Results and limits
 
-`web/tests/shell/command-base.spec.ts` has 17 cases. 13 failed before; the other four guard against the rejected options.
+`web/tests/shell/command-base.spec.ts` has 13 cases that failed before. The others guard against the rejected options.
 
 - A reset during a dialog stops the version there, so the move merges as an offline one would.
 - History's reverts go to `POST /nodes/{id}/revert`, which takes no base.

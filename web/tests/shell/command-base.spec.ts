@@ -145,6 +145,15 @@ test("a drop ignores a row that shifts under the pointer", async ({ manual }) =>
   await expectParent(manual, "Coolers", "Hull");
 });
 
+test("a drag can choose the row that replaced its source on the screen", async ({ manual }) => {
+  const { page, getId, editRemotely } = manual;
+  await dragCoolers(page, "2.2 Coolers");
+  await editRemotely({ op: "move", node: getId("Coolers"), parent: getId("Hull") });
+  await hoverRow(page, "3 Deck");
+  await page.mouse.up();
+  await expectConflicts(manual, ["concurrent_move"]);
+});
+
 test("a new section follows a row that was moved outside the open page", async ({ manual }) => {
   const { page, getId, editRemotely } = manual;
   await editRemotely({ op: "move", node: getId("Deck"), parent: getId("Manual"), after: null });

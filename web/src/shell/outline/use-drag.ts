@@ -12,7 +12,7 @@ interface Drag {
   /** The node of `source` at the start of the drag. */
   seen: Promise<ManualNode>;
   /** The row that the pointer last entered, with its screen position and the tree's at that time. */
-  target?: { row: OutlineRow; top: number; scrollTop: number };
+  target?: { row: OutlineRow; top: number; scrollTop: number; pointer: string; isValid: boolean };
 }
 
 export function findEventRow(model: OutlineModel, event: Event): OutlineRow | undefined {
@@ -59,9 +59,12 @@ export function useDrag(editor: OutlineEditor) {
     // A row that a colleague's edit shifts under the pointer is not the user's choice.
     const isUserScroll =
       scrollTop !== target?.scrollTop && scrollTop !== model.scrollRequest.value.top;
-    const row = target?.top === top && !isUserScroll ? target.row : pointedRow;
-    drag.current.target = { row, top, scrollTop };
+    const pointer = `${event.clientX},${event.clientY}`;
+    const isHeld =
+      target?.top === top && !isUserScroll && (target.isValid || target.pointer === pointer);
+    const row = isHeld ? target.row : pointedRow;
     const position = findDropPosition(model, source, row, (event.clientY - top) / height);
+    drag.current.target = { row, top, scrollTop, pointer, isValid: position !== null };
     return position && { row, position };
   }
 
