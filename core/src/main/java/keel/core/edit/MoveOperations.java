@@ -168,13 +168,18 @@ final class MoveOperations {
   }
 
   void restoreNode(Node node) {
+    restoreNode(node, /* isRequested= */ true);
+  }
+
+  /** Only an author who has requested the restore accepts that it retains deleted ancestors. */
+  private void restoreNode(Node node, boolean isRequested) {
     if (node.state == NodeState.LIVE) {
       return;
     }
     Entry.JoinMarker carried = Joins.findCarriedMarker(node);
     Node host = nodes.findVisibleNode(Joins.findHost(nodes, node));
     returnNode(node, node.placement);
-    if (nodes.getOwner(node.placement).state == NodeState.LIVE) {
+    if (!isRequested || nodes.getOwner(node.placement).state == NodeState.LIVE) {
       Restorations.listRecords(node).forEach(earlier -> edit.removeEntry(node.id, earlier.id()));
       edit.insertEntry(node.id, Restorations.createRecord(edit.createId(), node));
     }
@@ -456,7 +461,7 @@ final class MoveOperations {
                   .filter(marker -> !marker.isWeak())
                   .mapToLong(Entry::id));
     }
-    edit.runWithoutInverses(() -> restoreNode(node));
+    edit.runWithoutInverses(() -> restoreNode(node, /* isRequested= */ false));
     entries.keptTargets = LongList.of();
   }
 

@@ -12,9 +12,11 @@ import keel.core.state.Boundaries;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.Extent;
+import keel.core.state.Inverse;
 import keel.core.state.Node;
 import keel.core.state.PackedIds;
 import keel.core.tree.Candidates;
+import keel.core.tree.ConflictFinder;
 import keel.core.tree.DeleteContext;
 import keel.core.tree.DocumentOrder;
 import keel.core.tree.TreeResolver;
@@ -135,9 +137,12 @@ final class TreeEntries {
    * @param joinTarget the node to which {@code node} is being joined, or null
    */
   long insertDeleteMarker(Node node, boolean isWeak, @Nullable Node joinTarget) {
-    Entry.DeleteMarker marker = createDeleteMarker(node, isWeak);
+    List<Node> retainedRoots = new ArrayList<>(0);
+    Entry.DeleteMarker marker = createDeleteMarker(node, isWeak, retainedRoots);
     if (!isWeak) {
-      return insertMarker(node, marker);
+      insertMarker(node, marker);
+      retainedRoots.forEach(this::keepLateEditsListed);
+      return marker.id();
     }
     LongList context = new LongArrayList(marker.context());
     LongList named = new LongArrayList(marker.nodes());
@@ -158,7 +163,8 @@ final class TreeEntries {
             true));
   }
 
-  private Entry.DeleteMarker createDeleteMarker(Node node, boolean isWeak) {
+  private Entry.DeleteMarker createDeleteMarker(
+      Node node, boolean isWeak, List<Node> retainedRoots) {
     if (node.id == summary.rootId) {
       throw Arguments.createBadRequest("the root cannot be deleted");
     }
@@ -173,7 +179,20 @@ final class TreeEntries {
           id, edit.timestamp, base.createDeleteContext(), extent, LongArrays.EMPTY_ARRAY, isWeak);
     }
     DeleteContext context = tree.prepareDelete(node);
+    retainedRoots.addAll(context.getRetainedRoots());
     return context.createMarker(id, edit.timestamp, extent, isWeak);
+  }
+
+  /**
+   * A marker's context also covers what an inner deletion hid from its author. If that has a late
+   * edit, the inner deletion is repeated, so that its concurrent undo does not close the conflict.
+   */
+  private void keepLateEditsListed(Node inner) {
+    tree.resolve();
+    if (ConflictFinder.hasOpenLateEdit(edit.nodes, inner)) {
+      inner.getDeleteMarkers().forEach(marker -> repeatDeleteMarker(inner, marker));
+      edit.inverses.add(new Inverse.RevertDelete(inner.id, edit.timestamp, false));
+    }
   }
 
   /** Deletes what the withdrawn marker {@code earlier} had deleted of {@code node}. */

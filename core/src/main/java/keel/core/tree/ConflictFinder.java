@@ -87,6 +87,26 @@ public final class ConflictFinder {
             .anyMatch(conflict -> conflict.kind() == Conflict.Kind.EDITED_WHILE_DELETED);
   }
 
+  /** Returns whether {@code root} or a listed descendant has an open conflict of a late edit. */
+  public static boolean hasOpenLateEdit(NodeSource nodes, Node root) {
+    List<Node> stack = new ArrayList<>(List.of(root));
+    while (!stack.isEmpty()) {
+      Node node = stack.removeLast();
+      if (node.state == NodeState.DELETED && !node.isUndonePart()) {
+        ConflictFinder finder = new ConflictFinder(nodes, node);
+        new TreeConflicts(nodes, finder.text, finder::addConflict)
+            .addLateEditConflict(finder.isJoined);
+        if (finder.conflicts.stream().anyMatch(each -> !isDismissed(node, getFingerprint(each)))) {
+          return true;
+        }
+      }
+      for (int index = 0; index < node.getChildCount(); index++) {
+        stack.add(nodes.getNode(node.getChild(index)));
+      }
+    }
+    return false;
+  }
+
   /** Returns the conflicts of {@code node} that nobody has dismissed. */
   public static List<Conflict> findOpen(NodeSource nodes, Node node) {
     List<Conflict> conflicts = findAll(nodes, node);

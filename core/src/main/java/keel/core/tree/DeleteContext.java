@@ -5,11 +5,13 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongConsumer;
+import keel.core.NodeState;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.Extent;
@@ -42,6 +44,7 @@ public final class DeleteContext {
   private final boolean isContentOnly;
   private final LongConsumer idListener;
   private final LongArrayList descendants = new LongArrayList();
+  private final List<Node> retainedRoots = new ArrayList<>(0);
   private final LongSet textFamilies = new LongOpenHashSet(2);
   private final Int2IntOpenHashMap counters = new Int2IntOpenHashMap();
 
@@ -83,8 +86,16 @@ public final class DeleteContext {
     return new Entry.DeleteMarker(id, timestamp, toIds(), extent, nodes, isWeak);
   }
 
+  /** Returns the descendants that are deleted themselves, and only retained. */
+  public List<Node> getRetainedRoots() {
+    return retainedRoots;
+  }
+
   /** Also covers the nodes that are joined to {@code node}, and the members of its families. */
   void addNode(NodeSource nodes, Node node) {
+    if (node.id != root && node.state == NodeState.RETAINED && Deletions.isDeletedDirectly(node)) {
+      retainedRoots.add(node);
+    }
     for (Node member : Joins.listMembers(nodes, node)) {
       addDescendant(member.id);
       for (Entry entry : member.getEffectiveEntries()) {

@@ -8,8 +8,9 @@ import keel.core.state.Node;
 import keel.core.state.OrderKeys;
 
 /**
- * A restore under a live parent leaves a {@link Entry.CrossingContext} whose context is its target.
- * A deletion that the node survives is then concurrent, and so a conflict.
+ * A restore under a live parent, or by the undo of a move, leaves a {@link Entry.CrossingContext}
+ * whose context is its target. Its author has then not chosen to override a deletion that the node
+ * survives, so that is a conflict.
  */
 public final class Restorations {
   /** No node has this key. */

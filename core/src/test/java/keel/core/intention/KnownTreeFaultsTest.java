@@ -261,9 +261,6 @@ class KnownTreeFaultsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the outer context covers an insert that its author saw as hidden",
-      withExceptions = AssertionError.class)
   void deletionOfARetainedSectionKeepsItsLateEditListed() {
     checkSeeds(WorkloadType.NESTING, 8049108);
     checkSeeds(WorkloadType.STRUCTURE, 11012909);

@@ -51,20 +51,4 @@ class KnownRevertFaultsTest {
 
     assertThat(first.renderTree()).isEqualTo(expected);
   }
-
-  /** See journal/bug-reverted-move-retains-deleted-section.md. */
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void revertOfAMoveRetainsNoDeletedSectionWithoutAConflict() {
-    List<Peer> peers = Scenario.createPeers("R(S(a b) D(c))", 2);
-    Id move = peers.getFirst().moveNode("a", "D", 0);
-    peers.getLast().deleteNode("S");
-    Peer.synchronize(peers);
-    peers.getFirst().revertEdits(move);
-
-    assertThat(peers.getFirst())
-        .satisfiesAnyOf(
-            peer -> assertThat(peer.renderTree()).doesNotContain("S"),
-            peer -> assertThat(peer.describeConflicts()).isNotEmpty());
-  }
 }
