@@ -1,3 +1,4 @@
+import Keel.Sentences
 import Keel.TextVersions
 
 /-!
@@ -10,12 +11,6 @@ rule allows it, so the theorems hold for every heuristic.
 -/
 
 namespace Keel
-
-def isSeparator (value : Int) : Bool := value ≤ 32 || 0x3000 ≤ value && value ≤ 0x3002
-
-def isLetter (value : Int) : Bool := 65 ≤ value && value ≤ 90 || 97 ≤ value && value ≤ 122
-
-def listWords (text : List Int) : List (List Int) := (text.splitOnP isSeparator).filter (· ≠ [])
 
 /-- One character that some version or the proposal has. -/
 structure Cell where
@@ -33,22 +28,31 @@ def Cell.isIn (cell : Cell) (head : Entry) : Bool := cell.isInBase head head
 def renderCells (cells : List Cell) (isShown : Cell → Bool) : List Int :=
   (cells.filter isShown).map (·.value)
 
-/-- Cuts a list after each element that passes `test`. -/
-def splitAfter {α} (test : α → Bool) : List α → List (List α)
-  | [] => []
-  | first :: rest =>
-    match test first, splitAfter test rest with
-    | false, group :: groups => (first :: group) :: groups
-    | _, groups => [first] :: groups
-
 def listBlocks (heads : List Entry) (cells : List Cell) : List (List Cell) :=
   splitAfter (fun cell => isSeparator cell.value && heads.all cell.isIn) cells
 
-/-- A word that nobody changed, and that is no number, separates changes that cannot conflict. -/
+def isUnchanged (heads : List Entry) (block : List Cell) : Bool :=
+  block.all fun cell => heads.all cell.isIn || !heads.any cell.isIn
+
+def hasDigit (heads : List Entry) (region : List (List Cell)) : Bool :=
+  region.flatten.any fun cell => isDigit cell.value && heads.any cell.isIn
+
+/-- Nobody changed `block`, and a sentence ends with it in every version. -/
+def endsSentence (heads : List Entry) (cells block : List Cell) : Bool :=
+  isUnchanged heads block && heads.all fun head =>
+    let rest := cells.filter fun cell => block.all (·.key < cell.key)
+    isSentenceBoundary ((listWords (renderCells block (·.isIn head))).getLastD [])
+      ((listWords (renderCells rest (·.isIn head))).headD [])
+
+/-- A sentence with a digit is one region. In any other, each unchanged word ends a region. -/
+def splitSentence (heads : List Entry) (sentence : List (List Cell)) : List (List (List Cell)) :=
+  if hasDigit heads sentence then [sentence]
+  else sentence |> splitAfter fun block =>
+    isUnchanged heads block && block.any fun cell => isLetter cell.value && heads.all cell.isIn
+
+/-- Changes in different regions cannot conflict. -/
 def listRegions (heads : List Entry) (cells : List Cell) : List (List (List Cell)) :=
-  (listBlocks heads cells) |> splitAfter fun block =>
-    block.all (fun cell => heads.all cell.isIn || !heads.any cell.isIn) &&
-      block.any fun cell => isLetter cell.value && heads.all cell.isIn
+  (splitAfter (endsSentence heads cells) (listBlocks heads cells)).flatMap (splitSentence heads)
 
 /-- No other head has changed `cells` since its common base with `head`. -/
 def isSoleAuthor (heads : List Entry) (cells : List Cell) (head : Entry) : Bool :=
@@ -78,17 +82,47 @@ def areWordsAuthored (heads : List Entry) (block : List Cell) (isShown : Cell �
   (listWords (renderCells block isShown)).all fun word =>
     heads.any fun head => word ∈ listWords (renderCells block (·.isIn head))
 
+/-- The head whose version of `cells` is the proposal, or else the first. -/
+def findProposedHead (heads : List Entry) (cells : List Cell) : Entry :=
+  (heads.find? fun head => cells.all fun cell => cell.isProposed = cell.isIn head).getD
+    (heads.headD default)
+
+/-- The word-level merge of `block`. -/
+def selectWords (heads : List Entry) (block : List Cell) : Cell → Bool :=
+  let combined (cell : Cell) := cell.isProposed || heads.all cell.isIn
+  if !isIndivisible heads block && areWordsAuthored heads block combined then combined
+  else (·.isIn (findProposedHead heads block))
+
+/-- Two live heads have each changed `cells`, with no competing removal. Java also requires that
+they type at one point. -/
+def isLiveTyping (heads : List Entry) (cells : List Cell) : Bool :=
+  let isTypist (head other : Entry) := !hasCompetingRemoval cells head other &&
+    cells.any fun cell => cell.isIn head != cell.isInBase head other
+  heads.any fun first => heads.any fun second =>
+    areLive first second && isTypist first second && isTypist second first
+
+def listVersions (heads : List Entry) (region : List (List Cell)) : List (List Int) :=
+  heads.map fun head => renderCells region.flatten (·.isIn head)
+
+/-- The word-level merge of `region` would show a sentence with a digit that nobody wrote. -/
+def inventsSentence (heads : List Entry) (region : List (List Cell)) : Bool :=
+  hasDigit heads region && !isLiveTyping heads region.flatten &&
+    !areSentencesAuthored (listVersions heads region)
+      ((region.flatMap fun block => block.filter (selectWords heads block)).map (·.value))
+
+/-- The head whose version all of `region` shows, if any. -/
+def findRegionAuthor (heads : List Entry) (region : List (List Cell)) : Option Entry :=
+  match heads.find? (isSoleAuthor heads region.flatten) with
+  | some author => some author
+  | none =>
+    if inventsSentence heads region then some (findProposedHead heads region.flatten) else none
+
 /-- Decides which cells of `block` are shown. -/
 def selectCells (heads : List Entry) (region : List (List Cell)) (block : List Cell) :
     Cell → Bool :=
-  match heads.find? (isSoleAuthor heads region.flatten) with
+  match findRegionAuthor heads region with
   | some author => (·.isIn author)
-  | none =>
-    let combined (cell : Cell) := cell.isProposed || heads.all cell.isIn
-    if !isIndivisible heads block && areWordsAuthored heads block combined then combined
-    else
-      let proposed := heads.find? fun head => block.all fun cell => cell.isProposed = cell.isIn head
-      (·.isIn (proposed.getD (heads.headD default)))
+  | none => selectWords heads block
 
 def mergeRegion (heads : List Entry) (region : List (List Cell)) : List Cell :=
   region.flatMap fun block => block.filter (selectCells heads region block)
@@ -147,23 +181,62 @@ theorem listWords_blocks {choices : List (List Cell × (Cell → Bool))}
       simp [renderCells, eq, shown last inAll]
     simp [this, listWords_append separator, show listWords [] = [] from rfl]
 
+@[simp] theorem flatten_listRegions :
+    (listRegions heads cells).flatten = listBlocks heads cells := by
+  have joined (sentences : List (List (List Cell))) :
+      (sentences.flatMap (splitSentence heads)).flatten = sentences.flatten := by
+    induction sentences with
+    | nil => rfl
+    | cons sentence rest ih =>
+      rw [List.flatMap_cons, List.flatten_append, ih, splitSentence]
+      split <;> simp
+  rw [listRegions, joined, flatten_splitAfter]
+
+theorem findProposedHead_mem (nonempty : heads ≠ []) : findProposedHead heads cells ∈ heads := by
+  unfold findProposedHead
+  cases found : heads.find? fun head => cells.all fun cell => cell.isProposed = cell.isIn head
+  · cases heads <;> simp at nonempty ⊢
+  · exact List.mem_of_find?_eq_some found
+
+theorem mem_of_findRegionAuthor {author : Entry} (nonempty : heads ≠ [])
+    (found : findRegionAuthor heads region = some author) : author ∈ heads := by
+  unfold findRegionAuthor at found
+  split at found
+  · rename_i sole
+    exact Option.some.inj found ▸ List.mem_of_find?_eq_some sole
+  · split at found <;> cases found
+    exact findProposedHead_mem nonempty
+
 theorem selectCells_cases (nonempty : heads ≠ []) :
     (∃ head ∈ heads, selectCells heads region block = (·.isIn head)) ∨
       ¬isIndivisible heads block ∧ areWordsAuthored heads block (selectCells heads region block) ∧
         ∀ cell : Cell, heads.all cell.isIn → selectCells heads region block cell := by
   unfold selectCells
-  cases sole : heads.find? (isSoleAuthor heads region.flatten)
-  case some => exact .inl ⟨_, List.mem_of_find?_eq_some sole, rfl⟩
-  dsimp only
+  cases found : findRegionAuthor heads region
+  case some => exact .inl ⟨_, mem_of_findRegionAuthor nonempty found, rfl⟩
+  dsimp only [selectWords]
   split
   · rename_i allowed
     obtain ⟨divisible, authored⟩ := Bool.and_eq_true_iff.1 allowed
     exact .inr ⟨by simpa using divisible, authored, fun _ inAll =>
       by simp only [inAll, Bool.or_true]⟩
-  · refine .inl ⟨_, ?_, rfl⟩
-    cases found : heads.find? fun head => block.all fun cell => cell.isProposed = cell.isIn head
-    · cases heads <;> simp at nonempty ⊢
-    · exact List.mem_of_find?_eq_some found
+  · exact .inl ⟨_, findProposedHead_mem nonempty, rfl⟩
+
+theorem mergeRegion_of_author {author : Entry} (found : findRegionAuthor heads region = some author) :
+    mergeRegion heads region = region.flatten.filter (·.isIn author) := by
+  simp only [mergeRegion, selectCells, found, List.filter_flatten, List.flatMap_def]
+
+theorem sentences_of_mergeRegion (nonempty : heads ≠ []) (digit : hasDigit heads region)
+    (offline : isLiveTyping heads region.flatten = false) :
+    (∃ author ∈ heads, mergeRegion heads region = region.flatten.filter (·.isIn author)) ∨
+      areSentencesAuthored (listVersions heads region) ((mergeRegion heads region).map (·.value)) := by
+  cases found : findRegionAuthor heads region
+  case some => exact .inl ⟨_, mem_of_findRegionAuthor nonempty found, mergeRegion_of_author found⟩
+  simp only [mergeRegion, selectCells, found]
+  unfold findRegionAuthor at found
+  split at found
+  · cases found
+  · exact .inr (by simpa [inventsSentence, digit, offline] using found)
 
 theorem mergeRegion_of_soleAuthor {author : Entry} (mem : author ∈ heads)
     (symmetric : ∀ cell ∈ region.flatten, ∀ a b, cell.isInBase a b = cell.isInBase b a)
@@ -175,7 +248,7 @@ theorem mergeRegion_of_soleAuthor {author : Entry} (mem : author ∈ heads)
   rw [List.filter_congr (q := (·.isIn found)) fun cell inRegion => by
     rw [sole found (List.mem_of_find?_eq_some eq) cell inRegion, other author mem cell inRegion,
       symmetric cell inRegion]]
-  simp only [mergeRegion, selectCells, eq, List.filter_flatten, List.flatMap_def]
+  exact mergeRegion_of_author (by simp only [findRegionAuthor, eq])
 
 theorem word_of_mergeCells {word : List Int} (nonempty : heads ≠ [])
     (mem : word ∈ listWords ((mergeCells heads cells).map (·.value))) :
@@ -183,7 +256,7 @@ theorem word_of_mergeCells {word : List Int} (nonempty : heads ≠ [])
   have shown := listWords_blocks (heads := heads) (cells := cells)
     (choices := (listRegions heads cells).flatMap fun region =>
       region.map fun block => (block, selectCells heads region block))
-    (by simp [List.map_flatMap, Function.comp_def, listRegions, List.flatMap_id']) (by
+    (by simp [List.map_flatMap, Function.comp_def, List.flatMap_id']) (by
       simp only [List.mem_flatMap, List.mem_map]
       rintro _ ⟨region, -, block, -, rfl⟩ cell inAll
       rcases @selectCells_cases _ block region nonempty with ⟨head, mem, eq⟩ | ⟨-, -, common⟩
@@ -209,6 +282,6 @@ theorem word_of_mergeCells {word : List Int} (nonempty : heads ≠ [])
   refine ⟨head, isHead, ?_⟩
   rw [whole, version]
   exact List.mem_flatMap.2
-    ⟨block, by simpa [listRegions] using List.mem_flatten_of_mem inText inRegion, mem⟩
+    ⟨block, by simpa using List.mem_flatten_of_mem inText inRegion, mem⟩
 
 end Keel

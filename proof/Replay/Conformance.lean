@@ -84,7 +84,9 @@ def checkText (s : State) (node : Id) (proposal : Text) : Except String (List St
       throw s!"{node} shows {quote (·.isProposed)}, but its pairs of heads have the bases {bases}"
     let isChanged (cell : Cell) := heads.any cell.isIn && !heads.all cell.isIn
     let hasSoleAuthor := heads.any (isSoleAuthor heads cells)
-    return (region.filter (·.any isChanged)).map fun block =>
+    let isOneUnit := !hasSoleAuthor && hasDigit heads region && !isLiveTyping heads cells
+    return (if isOneUnit then ["disputed sentence with a digit"] else []) ++
+      (region.filter (·.any isChanged)).map fun block =>
       if hasSoleAuthor then "block with one author"
       else if isIndivisible heads block then "indivisible block"
       else "divisible block"

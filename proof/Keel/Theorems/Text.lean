@@ -67,9 +67,20 @@ theorem each_range_shows_one_author (plain : IsPlainParagraph s node)
   · refine mergeRegion_of_soleAuthor mem fun cell inRegion =>
       isInBase_comm (s := s) (member := node) (proposal := policy node) ?_
     obtain ⟨block, inRegion, inBlock⟩ := List.mem_flatten.1 inRegion
-    simpa only [listRegions, listBlocks, flatten_splitAfter] using
+    simpa only [flatten_listRegions, listBlocks, flatten_splitAfter] using
       List.mem_flatten_of_mem (List.mem_flatten_of_mem inText inRegion) inBlock
   · exact fun block _ indivisible =>
       (selectCells_cases (List.ne_nil_of_length_pos (by omega))).resolve_right (·.1 indivisible)
+
+/-- Unless two authors are typing in it live, a region with a digit shows one author's text, or
+sentences of which each that has a digit is whole in some version. -/
+theorem no_invented_sentence (several : 1 < (listHeads s node).length) :
+    let heads := listHeads s node
+    ∀ region ∈ listRegions heads (listCells s node (policy node)),
+      hasDigit heads region → isLiveTyping heads region.flatten = false →
+        (∃ author ∈ heads, mergeRegion heads region = region.flatten.filter (·.isIn author)) ∨
+          areSentencesAuthored (listVersions heads region)
+            ((mergeRegion heads region).map (·.value)) :=
+  fun _ _ => sentences_of_mergeRegion (List.ne_nil_of_length_pos (by omega))
 
 end Keel.Theorems
