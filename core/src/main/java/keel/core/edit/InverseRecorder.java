@@ -258,7 +258,7 @@ final class InverseRecorder implements StepSink {
         splice.inserted(),
         words.before(),
         words.after(),
-        splice.markHash());
+        splice.markHash(), unseenText.hashSentence(range));
   }
 
   private void recordMark(Node family, Entry.Markup markup, boolean isInsert, Runnable step) {

@@ -9,6 +9,7 @@ import keel.core.state.KeyRange;
 import keel.core.state.Node;
 import keel.core.state.OrderKeys;
 import keel.core.text.Patch;
+import keel.core.text.Sentences;
 import keel.core.text.UndoRecords;
 import keel.core.text.Words;
 import keel.core.tree.Joins;
@@ -96,20 +97,13 @@ record SideContexts(EditContext edit) {
         extended);
   }
 
-  /** Returns {@code context} if {@code current} lacks a word of its quantity, and else nothing. */
+  /** Returns {@code context} if it continues one of {@code sides}, and {@code current} lacks one of its words. */
   private static List<HiddenSide> selectChanged(
       List<HiddenSide> sides, HiddenSide context, String current, boolean isAfter) {
-    List<String> words = Words.split(context.text());
-    String middle = " ";
-    for (String word : isAfter ? words : words.reversed()) {
-      for (HiddenSide side : sides) {
-        if (Words.changesQuantity(side.text(), middle, word, current, isAfter)) {
-          return List.of(context);
-        }
-      }
-      middle = isAfter ? middle + word + " " : " " + word + middle;
-    }
-    return List.of();
+    return !Words.split(current).containsAll(Words.split(context.text()))
+            && sides.stream().anyMatch(side -> Sentences.mayContinue(side.text(), isAfter))
+        ? List.of(context)
+        : List.of();
   }
 
   private Node findHost(Patch.Item<TextSides> item) {

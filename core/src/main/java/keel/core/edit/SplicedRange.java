@@ -48,7 +48,7 @@ record SplicedRange(Node family, int[] first, int[] last, SiteTable sites) {
         inserted,
         words.before(),
         words.after(),
-        range.hashNumberMarks(words, removed));
+        range.hashNumberMarks(words, removed), range.findSentence(nodes).computeHash());
   }
 
   /**
@@ -162,6 +162,12 @@ record SplicedRange(Node family, int[] first, int[] last, SiteTable sites) {
     return from.text().node() == to.text().node()
         && from.offset() <= to.offset()
         && to.offset() <= Words.findEnd(from.text(), from.offset());
+  }
+
+  SentenceContext findSentence(NodeSource nodes) {
+    TextLocation start = locateStart(nodes);
+    TextLocation end = locateEnd(nodes);
+    return new SentenceContext(SentenceContext.readBefore(start.text(), start.offset()), SentenceContext.readAfter(end.text(), end.offset()));
   }
 
   Surroundings findSurroundings(NodeSource nodes) {

@@ -19,7 +19,7 @@ import keel.core.tree.NodeText;
 /** The {@link MarkChange mark changes} at a splice that its author has not seen. */
 record UnseenMarks(EditContext edit, EditRevisions revisions, MarkOperations marks) {
   /**
-   * Call it before {@code splice} is applied. Each number that it changes, or whose adjacent word
+   * Call it before {@code splice} is applied. Each number that it changes, or whose sentence
    * it changes, gets the marks that its author saw. Other marks become a hidden side.
    */
   void hideChanges(Node node, Operation.Splice splice) {
@@ -34,7 +34,7 @@ record UnseenMarks(EditContext edit, EditRevisions revisions, MarkOperations mar
     String seen = revisions.readCharacters(node, splice.revision()).toString();
     Arguments.checkRange(seen, splice.offset(), (long) splice.offset() + splice.deleteCount());
     int spliceEnd = splice.offset() + splice.deleteCount();
-    Surroundings words = Surroundings.of(seen, splice.offset(), spliceEnd);
+    SentenceContext words = SentenceContext.of(seen, splice.offset(), spliceEnd);
     String characters = current.getCharacters();
     List<Mark> currentMarks = current.getMarks(edit.sites);
     for (int from = splice.offset() - words.before().length(), to;
@@ -54,7 +54,7 @@ record UnseenMarks(EditContext edit, EditRevisions revisions, MarkOperations mar
   }
 
   /**
-   * Returns whether {@code splice} changes the quantity of the number {@code from} to {@code to}.
+   * Returns whether {@code splice} changes the number {@code from} to {@code to}, or replaces another word.
    */
   private static boolean isChanged(String seen, int from, int to, Operation.Splice splice) {
     int spliceEnd = splice.offset() + splice.deleteCount();
@@ -67,8 +67,7 @@ record UnseenMarks(EditContext edit, EditRevisions revisions, MarkOperations mar
     if (start <= from && to <= end) {
       return !Words.split(newText).contains(number);
     }
-    String middle = to <= start ? seen.substring(to, start) : seen.substring(end, from);
-    return Words.changesQuantity(number, middle, oldText, newText, to <= start);
+    return !Words.split(newText).containsAll(Words.split(oldText));
   }
 
   /** Returns whether an occurrence of {@code number} in {@code text} is another value. */

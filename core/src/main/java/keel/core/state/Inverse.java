@@ -71,6 +71,7 @@ public sealed interface Inverse {
    *
    * @param before with {@code after}, the words that the splice left beside it; null in format 1
    * @param markHash of the marks that it left on parts of a number; 0 if unknown
+   * @param sentenceHash of the rest of the sentence that it left; 0 if unknown
    */
   record RevertSplice(
       long node,
@@ -78,11 +79,10 @@ public sealed interface Inverse {
       Text inserted,
       @Nullable String before,
       @Nullable String after,
-      int markHash)
-      implements Inverse {
+      int markHash, int sentenceHash) implements Inverse {
     public RevertSplice(
         long node, Text removed, Text inserted, @Nullable String before, @Nullable String after) {
-      this(node, removed, inserted, before, after, 0);
+      this(node, removed, inserted, before, after, 0, 0);
     }
   }
 

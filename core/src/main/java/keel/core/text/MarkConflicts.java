@@ -141,7 +141,7 @@ record MarkConflicts(List<Cell> cells, Heads heads, SiteTable sites) {
     String ownWord = getEdgeWord(Cell.renderView(block, author), step);
     String leftWord = step < 0 ? ownWord : Cell.renderView(cells.subList(start, wordBound), author);
     return ownWord.equals(getEdgeWord(Cell.renderShown(block), step))
-            || Words.endsSentence(leftWord)
+            || Sentences.endsWithStop(leftWord)
         ? wordBound
         : bound;
   }
