@@ -40,9 +40,9 @@ def hasDigit (heads : List Entry) (region : List (List Cell)) : Bool :=
 /-- Nobody changed `block`, and a sentence ends with it in every version. -/
 def endsSentence (heads : List Entry) (cells block : List Cell) : Bool :=
   isUnchanged heads block && heads.all fun head =>
-    let rest := cells.filter fun cell => block.all (·.key < cell.key)
-    isSentenceBoundary ((listWords (renderCells block (·.isIn head))).getLastD [])
-      ((listWords (renderCells rest (·.isIn head))).headD [])
+    let left := (listWords (renderCells block (·.isIn head))).getLastD []
+    endsWithStop left && isSentenceBoundary left ((listWords (renderCells
+      (cells.filter fun cell => block.all (·.key < cell.key)) (·.isIn head))).headD [])
 
 /-- A sentence with a digit is one region. In any other, each unchanged word ends a region. -/
 def splitSentence (heads : List Entry) (sentence : List (List Cell)) : List (List (List Cell)) :=

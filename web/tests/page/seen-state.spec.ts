@@ -38,7 +38,10 @@ test("a queued correction of a number conflicts with a colleague's", async ({ op
   await raceQueue(section, () => pressKeys(section.page, "Backspace", "5"), operation);
   const { text, conflicts } = (await section.peer.exportNodes()).find(({ id }) => id === node)!;
   expect(text).toBe("Torque to 55 Nm.");
-  expect(conflicts!.flatMap(({ values }) => values)).toEqual(["55", "60"]);
+  expect(conflicts!.flatMap(({ values }) => values)).toEqual([
+    "Torque to 55 Nm.",
+    "Torque to 60 Nm.",
+  ]);
 });
 
 test("a queued digit conflicts with a colleague's exponent", async ({ openSection }) => {

@@ -51,14 +51,15 @@ const test = base.extend<{ pair: Pair }>({
 });
 
 const CASES = [
-  { ann: ["0", "5"], bo: ["5", "6"], sides: ["55", "60"], result: "60 Nm", chosen: "55 Nm" },
-  { ann: ["50", "55"], bo: ["50", "60"], sides: ["55", "60"], result: "60 Nm", chosen: "55 Nm" },
-  { ann: ["50 ", "55 "], bo: ["50 ", "65 "], sides: ["55 Nm", "65 Nm"] },
-  { ann: ["50 Nm", "55 Nm"], bo: ["50 Nm", "65 Nm"], sides: ["55 Nm", "65 Nm"] },
-  { ann: ["50", "65"], bo: ["Nm", "lbf·ft"], sides: ["65 Nm", "50 lbf·ft"] },
+  { ann: ["0", "5"], bo: ["5", "6"], chosen: "55 Nm", result: "60 Nm" },
+  { ann: ["50", "55"], bo: ["50", "60"], chosen: "55 Nm", result: "60 Nm" },
+  { ann: ["50 ", "55 "], bo: ["50 ", "65 "], chosen: "55 Nm", result: "65 Nm" },
+  { ann: ["50 Nm", "55 Nm"], bo: ["50 Nm", "65 Nm"], chosen: "55 Nm", result: "65 Nm" },
+  { ann: ["Nm", "lbf·ft"], bo: ["50", "65"], chosen: "50 lbf·ft", result: "65 Nm" },
 ];
 
-for (const { ann, bo, sides, chosen = sides[0], result = sides[1] } of CASES) {
+for (const { ann, bo, chosen, result } of CASES) {
+  const sides = [chosen, result].map((value) => `Torque to ${value} now`);
   test(`"${ann.join('" to "')}" against "${bo.join('" to "')}" is one conflict of whole texts`, async ({
     pair,
   }) => {
@@ -223,6 +224,6 @@ for (const keys of [["1"], ["1", "7", "Backspace"]]) {
     await waitUntilSaved(page);
     const { text, conflicts } = (await first.exportNodes()).find(({ id }) => id === node)!;
     expect(text).toBe("Use 125 Nm");
-    expect(conflicts!.flatMap(({ values }) => values)).toContain("346");
+    expect(conflicts!.flatMap(({ values }) => values)).toContain("Use 346 Nm");
   });
 }

@@ -238,9 +238,9 @@ test("text typed while the peer is down is sent once, also after the tab closes"
   await page.keyboard.type("!");
   await failure;
   await page.keyboard.type(" now\nThen tag");
-  await second.submitEdit("Bo", { op: "text", node, offset: 0, insert: "1. " });
+  await second.submitEdit("Bo", { op: "text", node, offset: 0, insert: "a) " });
   await first.start();
-  await expectTexts(page, ["Intro", `1. ${TEXT}! now`, "Then tag"]);
+  await expectTexts(page, ["Intro", `a) ${TEXT}! now`, "Then tag"]);
 
   // This request names a revision that the restarted peer has forgotten.
   await page.route("**/api/v1/edits", (route) => route.abort());

@@ -25,7 +25,7 @@ const SCENARIOS: Scenario[] = [
       { op: "text", node: getId(TORQUE), offset: 10, delete: 2, insert: "55" },
       { op: "text", node: getId(TORQUE), offset: 10, delete: 2, insert: "60" },
     ],
-    statements: ["Ada wrote 55", "Ben wrote 60"],
+    statements: ["Ada wrote Torque to 55 Nm.", "Ben wrote Torque to 60 Nm."],
     choice: ["Use this", "Ada"],
     expected: () => [TORQUE, { text: "Torque to 55 Nm." }],
   },

@@ -204,7 +204,7 @@ test("a conflict card quotes the exponent of each side", async ({ startPeers, op
   });
   const panel = await openPanel(await openEditor(first, "Ann", node), "Conflicts 1");
   await expect(panel.locator("q")).toHaveCount(2);
-  expect((await panel.locator("q").allTextContents()).sort()).toEqual(["20⁴", "30⁴"]);
+  expect((await panel.locator("q").allTextContents()).sort()).toEqual(["At 20⁴ Pa", "At 30⁴ Pa"]);
   await expect(panel).toContainText(/At [23]0⁴ Pa/);
 });
 

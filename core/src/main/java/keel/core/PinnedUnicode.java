@@ -98,7 +98,8 @@ public final class PinnedUnicode {
   private static BitSet parseRanges(String ranges) {
     BitSet codeUnits = new BitSet();
     for (StringTokenizer bounds = new StringTokenizer(ranges, "- \n"); bounds.hasMoreTokens(); ) {
-      codeUnits.set(Integer.parseInt(bounds.nextToken(), 16), Integer.parseInt(bounds.nextToken(), 16) + 1);
+      codeUnits.set(
+          Integer.parseInt(bounds.nextToken(), 16), Integer.parseInt(bounds.nextToken(), 16) + 1);
     }
     return codeUnits;
   }

@@ -29,7 +29,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every export marks a text with an open conflict, and keeps the side that the manual hides. */
 class ConflictExportTest {
-  private static final String TEXT = "Torque to 60 [CONFLICT: also written as “55”] Nm.";
+  private static final String TEXT =
+      "Torque to 60 Nm. [CONFLICT: also written as “Torque to 55 Nm.”]";
   private static final String TITLE = "Studs [CONFLICT: also written as “Nuts”]";
 
   @TempDir Path directory;
@@ -50,7 +51,7 @@ class ConflictExportTest {
         .contains(TEXT)
         .anyMatch(line -> line.endsWith(TITLE));
     assertThat(String.join("", XmlFixture.exportFiles(first).values()))
-        .contains(TITLE, "[CONFLICT: also written as “55”]");
+        .contains(TITLE, "[CONFLICT: also written as “Torque to 55 Nm.”]");
     for (ExportFormat format : List.of(ExportFormat.XML, ExportFormat.JSONL)) {
       String export = XmlFixture.exportText(first, format);
       assertThat(export).isEqualTo(XmlFixture.exportText(second, format));
@@ -91,7 +92,7 @@ class ConflictExportTest {
     assertThat(XmlFixture.exportText(first, ExportFormat.JSONL).replace('"', '\''))
         .contains(
             "'text':'Torque to 60 Nm.'",
-            "'conflicts':[{'kind':'concurrent_text','from':10,'to':12,'values':['60','55']}]");
+            "'conflicts':[{'kind':'concurrent_text','from':0,'to':16,'values':['Torque to 60 Nm.','Torque to 55 Nm.']}]");
     first
         .listConflicts()
         .forEach(conflict -> XmlFixture.applyEdit(first, new Operation.Dismiss(conflict.id())));

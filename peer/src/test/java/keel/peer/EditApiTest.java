@@ -140,11 +140,11 @@ class EditApiTest {
   @Test
   void textIsTransformedAgainstItsRevision() throws Exception {
     JsonNode revision = peer.getNode(second).get("revision");
-    peer.applyEdit("{'op':'text','node':'%s','offset':0,'delete':0,'insert':'Max. '}", second);
+    peer.applyEdit("{'op':'text','node':'%s','offset':0,'delete':0,'insert':'Oil it. '}", second);
     peer.applyEdit(
         "{'op':'text','node':'%s','offset':7,'delete':2,'insert':'65','revision':%s}",
         second, revision);
-    assertThat(peer.getNode(second).get("text").asText()).isEqualTo("Max. Torque 65 Nm");
+    assertThat(peer.getNode(second).get("text").asText()).isEqualTo("Oil it. Torque 65 Nm");
   }
 
   @Test

@@ -135,7 +135,7 @@ class TwoPeerTest {
     assertThat(laptop.sendGet("/conflicts").getJson()).isEqualTo(conflicts);
     assertThat(conflicts.findValuesAsText("kind"))
         .containsExactlyInAnyOrder("rejected_move", "concurrent_text");
-    assertThat(conflicts.findValuesAsText("value")).contains("55", "60");
+    assertThat(conflicts.findValuesAsText("value")).contains("55 Nm", "60 Nm");
     String cursor = office.sendGet("/conflicts?limit=1").getJson().get("next").asText();
     assertThat(laptop.sendGet("/conflicts?cursor=" + cursor).getJson().get("items"))
         .containsExactly(conflicts.at("/items/1"));

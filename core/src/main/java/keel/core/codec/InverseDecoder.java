@@ -84,7 +84,8 @@ public final class InverseDecoder extends ByteEntryDecoder {
       case InverseEncoder.REVERT_VALUES ->
           new Inverse.RevertValues(node, readValues(), readValues());
       case OLD_REVERT_VALUE -> readOldValueChange(node);
-      case InverseEncoder.REVERT_SPLICE_IN_SENTENCE, InverseEncoder.REVERT_SPLICE_WITH_MARKS,
+      case InverseEncoder.REVERT_SPLICE_IN_SENTENCE,
+          InverseEncoder.REVERT_SPLICE_WITH_MARKS,
           InverseEncoder.REVERT_SPLICE,
           OLD_REVERT_SPLICE ->
           new Inverse.RevertSplice(
@@ -93,7 +94,10 @@ public final class InverseDecoder extends ByteEntryDecoder {
               createText(readRuns(), null),
               tag == OLD_REVERT_SPLICE ? null : readNullableString(),
               tag == OLD_REVERT_SPLICE ? null : readNullableString(),
-              tag >= InverseEncoder.REVERT_SPLICE_WITH_MARKS ? input.readInt(Integer.MAX_VALUE) : 0, tag == InverseEncoder.REVERT_SPLICE_IN_SENTENCE ? input.readInt(Integer.MAX_VALUE) : 0);
+              tag >= InverseEncoder.REVERT_SPLICE_WITH_MARKS ? input.readInt(Integer.MAX_VALUE) : 0,
+              tag == InverseEncoder.REVERT_SPLICE_IN_SENTENCE
+                  ? input.readInt(Integer.MAX_VALUE)
+                  : 0);
       case InverseEncoder.REVERT_BREAK ->
           new Inverse.RevertBreak(node, input.readString(), input.readString(), readInverses());
       case InverseEncoder.REVERT_ENTRY -> new Inverse.RevertEntry(node, readEntry(), readBoolean());

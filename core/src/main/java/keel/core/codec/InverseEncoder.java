@@ -35,7 +35,7 @@ public final class InverseEncoder extends ByteEntryEncoder {
   static final int SKIPPED = 23;
   static final int REVERT_SIDE_CHANGE = 30;
   static final int REVERT_SPLICE_WITH_MARKS = 31;
- static final int REVERT_SPLICE_IN_SENTENCE = 32;
+  static final int REVERT_SPLICE_IN_SENTENCE = 32;
   static final int REVERT_RESIZE = 40;
 
   private final SiteTable sites;
@@ -75,7 +75,7 @@ public final class InverseEncoder extends ByteEntryEncoder {
         writeNullableString(splice.before());
         writeNullableString(splice.after());
         output.writeVarint(splice.markHash());
-output.writeVarint(splice.sentenceHash());
+        output.writeVarint(splice.sentenceHash());
       }
       case Inverse.RevertBreak change -> {
         writeTag(REVERT_BREAK, inverse);

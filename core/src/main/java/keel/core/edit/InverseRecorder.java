@@ -16,6 +16,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import keel.core.Edit;
 import keel.core.NodeState;
+import keel.core.PinnedUnicode;
 import keel.core.codec.EditDecoder;
 import keel.core.history.NodeReplay;
 import keel.core.state.Boundaries;
@@ -119,7 +120,7 @@ final class InverseRecorder implements StepSink {
         && Words.hasDigit(characters)
         && (characters.substring(0, from) + characters.substring(to))
             .chars()
-            .anyMatch(Character::isLetterOrDigit);
+            .anyMatch(PinnedUnicode::isLetterOrDigit);
   }
 
   @Override
@@ -258,7 +259,8 @@ final class InverseRecorder implements StepSink {
         splice.inserted(),
         words.before(),
         words.after(),
-        splice.markHash(), unseenText.hashSentence(range));
+        splice.markHash(),
+        unseenText.hashSentence(range));
   }
 
   private void recordMark(Node family, Entry.Markup markup, boolean isInsert, Runnable step) {

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import keel.core.Mark;
+import keel.core.PinnedUnicode;
 import keel.core.state.Entry.MarkTombstone;
 import keel.core.state.Entry.Markup;
 import keel.core.state.EntryKind;
@@ -291,7 +292,7 @@ record MarkResizer(EditContext edit) {
         && IntStream.range(
                 text.getRank(range.first(), edit.sites),
                 text.getRankAfter(range.last(), edit.sites))
-            .filter(index -> Character.isLetterOrDigit(text.charAt(index)))
+            .filter(index -> PinnedUnicode.isLetterOrDigit(text.charAt(index)))
             .mapToObj(index -> text.slice(index, index + 1).getRuns()[0])
             .anyMatch(run -> !run.isRestored() && !edit.isByUndoingAuthor(run.getNewestId()));
   }

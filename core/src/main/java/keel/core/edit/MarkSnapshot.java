@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import keel.core.PinnedUnicode;
 import keel.core.state.Entry;
 import keel.core.state.Entry.Markup;
 import keel.core.state.EntryKind;
@@ -181,7 +182,8 @@ record MarkSnapshot(EditContext edit, Text text, List<Markup> marks) {
     offsets.andNot(subtrahend);
     BitSet unchanged = new BitSet();
     for (int offset = 0; offset < word.length(); offset++) {
-      unchanged.set(offset, !offsets.get(offset) && Character.isLetterOrDigit(word.charAt(offset)));
+      unchanged.set(
+          offset, !offsets.get(offset) && PinnedUnicode.isLetterOrDigit(word.charAt(offset)));
       if (TextDifference.findCommonParts(text, word.slice(offset, offset + 1), edit.sites)
           .isEmpty()) {
         offsets.clear(offset);

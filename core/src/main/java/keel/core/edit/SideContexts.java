@@ -97,7 +97,10 @@ record SideContexts(EditContext edit) {
         extended);
   }
 
-  /** Returns {@code context} if it continues one of {@code sides}, and {@code current} lacks one of its words. */
+  /**
+   * Returns {@code context} if it continues one of {@code sides}, and {@code current} lacks one of
+   * its words.
+   */
   private static List<HiddenSide> selectChanged(
       List<HiddenSide> sides, HiddenSide context, String current, boolean isAfter) {
     return !Words.split(current).containsAll(Words.split(context.text()))

@@ -48,7 +48,8 @@ record SplicedRange(Node family, int[] first, int[] last, SiteTable sites) {
         inserted,
         words.before(),
         words.after(),
-        range.hashNumberMarks(words, removed), range.findSentence(nodes).computeHash());
+        range.hashNumberMarks(words, removed),
+        range.findSentence(nodes).computeHash());
   }
 
   /**
@@ -167,7 +168,9 @@ record SplicedRange(Node family, int[] first, int[] last, SiteTable sites) {
   SentenceContext findSentence(NodeSource nodes) {
     TextLocation start = locateStart(nodes);
     TextLocation end = locateEnd(nodes);
-    return new SentenceContext(SentenceContext.readBefore(start.text(), start.offset()), SentenceContext.readAfter(end.text(), end.offset()));
+    return new SentenceContext(
+        SentenceContext.readBefore(start.text(), start.offset()),
+        SentenceContext.readAfter(end.text(), end.offset()));
   }
 
   Surroundings findSurroundings(NodeSource nodes) {

@@ -15,6 +15,7 @@ import keel.core.Conflict;
 import keel.core.InvalidOperationException;
 import keel.core.Mark;
 import keel.core.NodeState;
+import keel.core.PinnedUnicode;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.HiddenSide;
@@ -101,7 +102,7 @@ record TextConflictResolver(
       conflict.versions().stream()
           .map(TextConflict.Version::hidden)
           .filter(Objects::nonNull)
-          .filter(side -> !side.text().contains(readSpan(span).strip()))
+          .filter(side -> !side.text().contains(PinnedUnicode.stripWhiteSpace(readSpan(span))))
           .findFirst()
           .ifPresent(side -> openRemovalConflict(span, side));
     }

@@ -19,8 +19,8 @@ import keel.core.tree.NodeText;
 /** The {@link MarkChange mark changes} at a splice that its author has not seen. */
 record UnseenMarks(EditContext edit, EditRevisions revisions, MarkOperations marks) {
   /**
-   * Call it before {@code splice} is applied. Each number that it changes, or whose sentence
-   * it changes, gets the marks that its author saw. Other marks become a hidden side.
+   * Call it before {@code splice} is applied. Each number that it changes, or whose sentence it
+   * changes, gets the marks that its author saw. Other marks become a hidden side.
    */
   void hideChanges(Node node, Operation.Splice splice) {
     if (splice.marks() == null) {
@@ -54,7 +54,8 @@ record UnseenMarks(EditContext edit, EditRevisions revisions, MarkOperations mar
   }
 
   /**
-   * Returns whether {@code splice} changes the number {@code from} to {@code to}, or replaces another word.
+   * Returns whether {@code splice} changes the number {@code from} to {@code to}, or replaces
+   * another word.
    */
   private static boolean isChanged(String seen, int from, int to, Operation.Splice splice) {
     int spliceEnd = splice.offset() + splice.deleteCount();

@@ -31,11 +31,17 @@ record UnseenText(NodeSource nodes, Long2ObjectMap<Entry.TextHead> heads) {
   }
 
   /** Returns the hash of the sentence around {@code range}, if the author has seen it. */
-int hashSentence(SplicedRange range) {
-SentenceContext sentence = range.findSentence(nodes);
-return mayHaveChange(range.family(), range.getStart() - sentence.before().length(), range.getEnd() + sentence.after().length()) ? SentenceContext.UNSEEN_HASH : sentence.computeHash(); }
+  int hashSentence(SplicedRange range) {
+    SentenceContext sentence = range.findSentence(nodes);
+    return mayHaveChange(
+            range.family(),
+            range.getStart() - sentence.before().length(),
+            range.getEnd() + sentence.after().length())
+        ? SentenceContext.UNSEEN_HASH
+        : sentence.computeHash();
+  }
 
-private boolean mayHaveChange(Node family, int start, int end) {
+  private boolean mayHaveChange(Node family, int start, int end) {
     List<Node> families = Joins.listConnectedFamilies(nodes, family);
     Entry.TextHead head =
         families.stream()

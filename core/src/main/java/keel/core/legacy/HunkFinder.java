@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import keel.core.MergeRules;
+import keel.core.PinnedUnicode;
 import keel.core.text.Branch;
 import keel.core.text.Cell;
 import keel.core.text.Words;
@@ -165,8 +166,8 @@ final class HunkFinder {
     }
     String middle = Cell.renderView(between, branches.getFirst());
     // In the proved rule, an unchanged word with a letter separates two changes.
-    return !middle.isBlank()
-        && middle.chars().noneMatch(Character::isLetter)
+    return !PinnedUnicode.isBlank(middle)
+        && middle.chars().noneMatch(PinnedUnicode::isLetter)
         && hunkEndWords.stream()
             .distinct()
             .anyMatch(

@@ -5,6 +5,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import keel.core.MergeRules;
+import keel.core.PinnedUnicode;
 import keel.core.text.Words;
 
 /** The English patterns by which formats 2 and 3 recognize a quantity. */
@@ -49,17 +50,15 @@ final class Quantities {
   /** A word that says how the next number applies. */
   private static final Pattern QUALIFIER =
       Pattern.compile(
-          "\\(?(?:above|below|over|under|(?:max|min)(?:\\.|imum)?|least|most|than|within|beyond"
+          "(?i)\\(?(?:above|below|over|under|(?:max|min)(?:\\.|imum)?|least|most|than|within|beyond"
               + "|about|approx(?:\\.|imately)?|exactly|plus|minus|at|to|by|from|until|before|after"
-              + "|every|[-+−±~≈<>≤≥=]{1,2})",
-          Pattern.CASE_INSENSITIVE);
+              + "|every|[-+−±~≈<>≤≥=]{1,2})");
 
   /** Those that stand before a number. */
   private static final Pattern ABBREVIATION =
       Pattern.compile(
-          "\\(?(max|min|approx|appr|abt|ca|nos?|nr|figs?|ref|tol|dia|diam|qty|nom|incl|excl|avg|temp"
-              + "|vol|pos|rev|sect?|para|chap|ch|tab|pp?|art|dwg|cyl|wt|resp|cf|e\\.g|i\\.e)\\.",
-          Pattern.CASE_INSENSITIVE);
+          "(?i)\\(?(max|min|approx|appr|abt|ca|nos?|nr|figs?|ref|tol|dia|diam|qty|nom|incl|excl|avg|temp"
+              + "|vol|pos|rev|sect?|para|chap|ch|tab|pp?|art|dwg|cyl|wt|resp|cf|e\\.g|i\\.e)\\.");
 
   private Quantities() {}
 
@@ -81,7 +80,8 @@ final class Quantities {
         // Erasing a space or a full stop can form a quantity too.
         && Stream.of(
                 oldText,
-                middle.isBlank() && (Words.hasDigit(oldText) || !Words.hasDigit(newText))
+                PinnedUnicode.isBlank(middle)
+                        && (Words.hasDigit(oldText) || !Words.hasDigit(newText))
                     ? newText
                     : "")
             .anyMatch(

@@ -79,7 +79,9 @@ public sealed interface Inverse {
       Text inserted,
       @Nullable String before,
       @Nullable String after,
-      int markHash, int sentenceHash) implements Inverse {
+      int markHash,
+      int sentenceHash)
+      implements Inverse {
     public RevertSplice(
         long node, Text removed, Text inserted, @Nullable String before, @Nullable String after) {
       this(node, removed, inserted, before, after, 0, 0);

@@ -3,6 +3,7 @@ package keel.core.table;
 import java.math.BigDecimal;
 import java.util.regex.Pattern;
 import keel.core.NodeView;
+import keel.core.PinnedUnicode;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,8 +51,8 @@ final class TableAttributes {
 
   /** Returns a number up to {@link #MAX_COLUMN_NUMBER}, or 0 for any other {@code value}. */
   static int parseNumber(@Nullable String value) {
-    return value != null && NUMBER.matcher(value.strip()).matches()
-        ? Integer.parseInt(value.strip())
+    return value != null && NUMBER.matcher(PinnedUnicode.stripWhiteSpace(value)).matches()
+        ? Integer.parseInt(PinnedUnicode.stripWhiteSpace(value))
         : 0;
   }
 

@@ -20,7 +20,7 @@ import keel.core.state.SiteTable;
 public record MarkChange(Markup markup, boolean isAddition, long generation) {
   private static final String TYPE_PREFIX = "\uffff";
   private static final Pattern ENCODED_TYPE =
-      Pattern.compile(TYPE_PREFIX + "([0-9]{1,18})([-+])(.*)", Pattern.DOTALL);
+      Pattern.compile(TYPE_PREFIX + "([0-9]{1,18})([-+])((?s).*)");
 
   /** Returns the changes of {@code family} in the order of their generations. */
   public static List<MarkChange> listAll(Node family) {

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import keel.core.PinnedUnicode;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.HiddenSide;
@@ -119,7 +120,9 @@ final class WordChangeVersions {
         }
       }
     }
-    return isComplete || text.toString().isBlank() ? text.toString() : text + Words.UNKNOWN_TEXT;
+    return isComplete || PinnedUnicode.isBlank(text.toString())
+        ? text.toString()
+        : text + Words.UNKNOWN_TEXT;
   }
 
   /** Returns whether {@code offset} lies within or between the changes of a site. */

@@ -34,6 +34,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ReleasedDataUpgradeTest {
   private static final Path FIXTURES = Launcher.findCheckout().resolve("testkit/fixtures");
 
+  /** The paragraphs with concurrent changes of one sentence, whose merge no edit has stored. */
+  private static final String UNSTORED_MERGE_ID_REGEX =
+      "(15e6sm1yp3pia|1m6e1r30w2hg0)-(1d|1n|6n|77|97|9h|eh|f1)";
+
   @TempDir Path directory;
   private Workspace workspace;
   private Path fixtures = FIXTURES.resolve("format-2");
@@ -74,8 +78,17 @@ class ReleasedDataUpgradeTest {
         ((ObjectNode) line).remove(List.of("index", "column"));
       }
     }
-    assertThat(lines).containsExactlyElementsOf(readExpected(name, "export"));
+    List<JsonNode> expectedLines = readExpected(name, "export");
+    List<JsonNode> unstoredMerges =
+        expectedLines.stream()
+            .filter(line -> line.get("id").asText().matches(UNSTORED_MERGE_ID_REGEX))
+            // Some directories lack the changes.
+            .filter(line -> !line.get("text").asText().equals("Torque the bolts to 50 Nm."))
+            .toList();
+    unstoredMerges.forEach(line -> applySentenceRule((ObjectNode) line));
+    assertThat(lines).containsExactlyElementsOf(expectedLines);
     assertThat(client.getJson("/conflicts?limit=1000").findValuesAsText("node"))
+        .containsAll(unstoredMerges.stream().map(line -> line.get("id").asText()).toList())
         .containsAll(
             readExpected(name, "conflicts").stream()
                 .map(item -> item.get("node").asText())
@@ -211,5 +224,34 @@ class ReleasedDataUpgradeTest {
 
   private List<JsonNode> readExpected(String name, String list) throws IOException {
     return Json.parseLines(Files.readString(fixtures.resolve("expected", name, list + ".jsonl")));
+  }
+
+  /** Makes the sides of {@code line}, which has one sentence, its authors' whole versions. */
+  private static void applySentenceRule(ObjectNode line) {
+    if (!line.has("conflicts")) {
+      assertThat(line.get("text").asText()).isEqualTo("Tighten the bolts to 60 Nm.");
+      line.put("text", "Torque the bolts to 60 Nm.")
+          .putArray("conflicts")
+          .addObject()
+          .put("kind", "concurrent_text")
+          .put("from", 0)
+          .put("to", 26)
+          .putArray("values")
+          .add("Torque the bolts to 60 Nm.")
+          .add("Tighten the bolts to 50 Nm.");
+    }
+    String text = line.get("text").asText();
+    ObjectNode conflict = (ObjectNode) line.at("/conflicts/0");
+    int from = conflict.get("from").asInt();
+    String suffix = text.substring(conflict.get("to").asInt());
+    for (JsonNode value : conflict.remove("values")) {
+      conflict.withArrayProperty("values").add(text.substring(0, from) + value.asText() + suffix);
+    }
+    for (JsonNode mark : conflict.path("sides").findParents("from")) {
+      ((ObjectNode) mark)
+          .put("from", from + mark.get("from").asInt())
+          .put("to", from + mark.get("to").asInt());
+    }
+    conflict.put("from", 0).put("to", text.length());
   }
 }

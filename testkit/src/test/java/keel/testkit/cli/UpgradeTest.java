@@ -119,10 +119,14 @@ class UpgradeTest {
     assertThatThrownBy(
             () -> client.postEdit(Map.of("op", "resolve", "conflict", formerId, "side", 1)))
         .hasMessageContaining("unknown_conflict");
-    client.postEdit(
-        Map.of("op", "resolve", "conflict", TEXT_CONFLICT_IDS.get(formerId), "side", 1));
+    String conflictId =
+        client.getJson("/conflicts").findValuesAsText("id").stream()
+            .filter(id -> id.startsWith(node + "_"))
+            .findFirst()
+            .orElseThrow();
+    client.postEdit(Map.of("op", "resolve", "conflict", conflictId, "side", 1));
     assertThat(client.getJson("/nodes/" + node).get("text").asText())
-        .isEqualTo("Turn the bolts to 55 Nm.");
+        .isEqualTo("Torque the bolts to 55 Nm.");
   }
 
   @Test

@@ -24,7 +24,9 @@ import org.jspecify.annotations.Nullable;
  * same paragraphs, which the rule for lost edits covers. Owned by one thread.
  */
 final class ReplacementSession {
-  private static final String PREFIX = "Fit each new ";
+  /** A token has digits, so it must be in another sentence than the replaced word. */
+  private static final String PREFIX = "Read this. Fit each new ";
+
   private static final String FOUND_WORD = "bolt";
   private static final String REPLACING_WORD = "washer";
   private static final String OVERWRITING_WORD = "pin";
