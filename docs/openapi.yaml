@@ -894,7 +894,7 @@ components:
     Event:
       description: The executed form of one edit, or a reset, after which the client reads the tree again.
       oneOf: [{ $ref: "#/components/schemas/EditEvent" }, { $ref: "#/components/schemas/ResetEvent" }]
-    VersionChange: { enum: [created, label, text, attributes, marks, moved, deleted, restored] }
+    VersionChange: { enum: [created, label, text, attributes, marks, moved, deleted, restored, split, joined] }
     RevertField: { enum: [label, text, attributes, location] }
     InsertOperation:
       type: object
@@ -1338,6 +1338,7 @@ components:
         author: { type: [string, "null"] }
         timeMillis: { type: [integer, "null"] }
         match: { $ref: "#/components/schemas/Match" }
+        nested: { $ref: "#/components/schemas/DeletedSubtree", description: "The subtree in it that holds `match`, and was deleted separately" }
     Match:
       type: object
       required: [node, label, text]
@@ -1360,6 +1361,7 @@ components:
         edit: { type: string }
         author: { type: string }
         timeMillis: { type: integer }
+        otherNode: { type: string, description: "The node whose version this is, if the text has since been split off it or joined from it" }
         changes: { type: array, items: { $ref: "#/components/schemas/VersionChange" } }
         label: { type: string }
         text: { type: string }
@@ -1382,12 +1384,14 @@ components:
       required: [node, kind]
       properties:
         node: { type: string }
-        kind: { enum: [inserted, deleted, restored, moved, split, joined, renamed, text, formatted, attribute, unknown], description: "`unknown` if a history gap hides the earlier state of the node" }
+        kind: { enum: [inserted, deleted, restored, moved, split, joined, renamed, text, formatted, attribute, derived, resolved, unknown], description: "Only a comparison has `resolved`, for a conflict that was closed with its shown value, and only that of a subtree has `derived`, for what a node prints through reuse, a key or a reference. `unknown` if a history gap hides the earlier state of the node" }
         attribute: { type: string }
         before: { type: string }
         after: { type: string }
         beforeMarks: { type: array, items: { $ref: "#/components/schemas/Mark" }, description: "With `afterMarks`, present if either text has marks" }
         afterMarks: { type: array, items: { $ref: "#/components/schemas/Mark" } }
+        printedBefore: { type: string, description: "With `printedAfter`, the text with its footnotes, references and other generated words, if it has any" }
+        printedAfter: { type: string }
         location: { $ref: "#/components/schemas/Location" }
         source: { $ref: "#/components/schemas/Location" }
     EditPage:

@@ -11,6 +11,8 @@ export type ChangeKind =
   | "renamed"
   | "text"
   | "formatted"
+  | "derived"
+  | "resolved"
   | "attribute"
   | "unknown";
 
@@ -22,6 +24,9 @@ export interface Change {
   after?: string;
   beforeMarks?: Mark[];
   afterMarks?: Mark[];
+  /** The two texts with their footnotes, references and other generated words. */
+  printedBefore?: string;
+  printedAfter?: string;
   location?: NodeLocation;
   /** The former parent, the node that it was split from, or the one that it was joined to. */
   source?: NodeLocation;

@@ -156,11 +156,22 @@ export type ConflictKind =
   | "concurrent_join"
   | "repeated_request"
   | "changed_order"
+  | "concurrent_choice"
   | "moved_while_deleted"
   | "edited_while_deleted";
 
 export interface ConflictSide {
-  action: "move" | "delete" | "split" | "edit" | "join" | "insert" | "crossing_move" | "regroup";
+  action:
+    | "move"
+    | "delete"
+    | "split"
+    | "edit"
+    | "join"
+    | "insert"
+    | "crossing_move"
+    | "regroup"
+    | "keep"
+    | "restore";
   entry: string;
   value: string | null;
   /** Those of a hidden text `value`. */
@@ -271,9 +282,13 @@ export interface MemoryItem extends EditOrigin {
   nodeCount: number;
   path: string[];
   match?: { node: NodeId; label: string; text: string; marks?: Mark[] };
+  /** The subtree in it that holds the match, and was deleted separately. */
+  nested?: MemoryItem;
 }
 
 export interface HistoryItem extends EditOrigin {
+  /** The node whose version this is, if the text has since been split off or joined. */
+  otherNode?: NodeId;
   edit: string;
   changes: string[];
   label: string;

@@ -5,6 +5,7 @@ import type { StateView } from "./publish/viewer-route";
 import { describeError } from "./wording";
 
 const NOTICE_LIFETIME_MILLIS = 8000;
+const ACTION_ERROR_KEY = "action-error";
 
 export type DialogRequest =
   | { kind: "help" }
@@ -37,10 +38,15 @@ export class Feedback {
     this.notices.value = this.notices.value.filter((other) => other !== notice);
   }
 
+  /** Call it when the retry of a failed action has succeeded. */
+  closeActionError(): void {
+    this.notices.value = this.notices.value.filter(({ key }) => key !== ACTION_ERROR_KEY);
+  }
+
   /** Runs a user's action, and shows its failure as a notice. */
   runAction(action: () => unknown): void {
     (async () => await action())().catch((error: unknown) =>
-      this.showNotice({ message: describeError(error), tone: "error", key: "action-error" }),
+      this.showNotice({ message: describeError(error), tone: "error", key: ACTION_ERROR_KEY }),
     );
   }
 

@@ -91,12 +91,18 @@ test("a deleted chapter shows only what its restore brings back", async ({
   const page = await openEditor(peer, "Ada");
   const panel = await openPanel(page, "Memory area");
   await panel.getByRole("searchbox").fill("torque");
-  await expect(panel.getByRole("article")).toHaveText([/with 1 item.*Torque/]);
+  await expect(panel.getByRole("article")).toHaveText([
+    /^Injectors.*Deleted by Ben.*Torque/,
+    /^Engine.*with 1 item.*Torque/,
+  ]);
   await panel.getByRole("button", { name: "Engine" }).click();
   const headings = page.locator(".ProseMirror :is(h1, h2)");
   await expect(headings).toHaveText(["Engine", "Coolers"]);
   await expect(page.locator(".page-missing")).toHaveText(/Deleted separately.*Injectors/);
-  await panel.getByRole("button", { name: "Restore", exact: true }).click();
+  await panel
+    .getByRole("article", { name: "Engine" })
+    .getByRole("button", { name: "Restore", exact: true })
+    .click();
   await expect(page.getByTestId("notices")).toContainText("“Injectors” was deleted separately");
   await panel
     .getByRole("article", { name: "Injectors" })

@@ -18,6 +18,7 @@ export const CONFLICT_NAMES: Record<ConflictKind, string> = {
   rejected_move: "Move not applied",
   concurrent_split: "Split while rearranged",
   repeated_request: "Saved twice",
+  concurrent_choice: "Resolved twice",
   changed_order: "Order changed",
   concurrent_join: "Joined while rearranged",
   moved_while_deleted: "Moved while deleted",

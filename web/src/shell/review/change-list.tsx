@@ -1,6 +1,6 @@
 import { h, type ComponentChildren } from "preact";
 import type { Change } from "../../api/review-types";
-import type { NodeId } from "../../api/types";
+import type { NodeId, NodeLocation } from "../../api/types";
 import { formatSide } from "../../page-contract";
 import { flattenScripts } from "../../page/clipboard/scripts";
 import { PICTURE_TAG } from "../../page/pictures/element";
@@ -12,6 +12,14 @@ import type { Workspace } from "../workspace";
 const CONTEXT_LENGTH = 40;
 const PREVIEWED_NODE_COUNT = 100;
 
+/** A node without a title or text has that of its first child, so its section names it. */
+function describeParent(parent: NodeLocation): string {
+  const section = [...parent.ancestors, parent].findLast(({ isSection }) => isSection) ?? parent;
+  const title = `“${formatTitle(section)}”`;
+  const type = describeType(parent.type);
+  return section === parent || type === "body" ? title : `the ${type} in ${title}`;
+}
+
 /** Returns what happened to the node, such as `moved from “2 Hull”`. */
 export function describeChange({ kind, attribute, location, source }: Change): string {
   const other = source ? `“${formatTitle(source)}”` : "elsewhere";
@@ -22,13 +30,17 @@ export function describeChange({ kind, attribute, location, source }: Change): s
     case "moved":
       return source && source.id === location?.ancestors.at(-1)?.id
         ? "reordered"
-        : `moved from ${other}`;
+        : `moved from ${source ? describeParent(source) : other}`;
     case "split":
       return isTextBreak ? "split from the one before" : `split from ${other}`;
     case "joined":
       return isTextBreak ? "joined to the one before" : `joined to ${other}`;
     case "text":
       return "edited";
+    case "derived":
+      return source ? "changed with the content that it reuses" : "changed with what it refers to";
+    case "resolved":
+      return "kept in a conflict";
     case "attribute":
       if (attribute === "blob") return "replaced";
       return attribute?.startsWith("keel-") ? "layout changed" : `property “${attribute}” changed`;
@@ -94,8 +106,13 @@ export function ChangeList<Item extends Change>(props: ChangeListProps<Item>) {
                 h(PICTURE_TAG, { "data-blob": after })
               ) : hasDiff ? (
                 <TextDiff
-                  before={flattenScripts({ text: before, marks: change.beforeMarks })}
-                  after={flattenScripts({ text: after, marks: change.afterMarks })}
+                  before={
+                    change.printedBefore ??
+                    flattenScripts({ text: before, marks: change.beforeMarks })
+                  }
+                  after={
+                    change.printedAfter ?? flattenScripts({ text: after, marks: change.afterMarks })
+                  }
                 />
               ) : (
                 location && formatTitle(location)

@@ -48,6 +48,8 @@ export function explainConflict(
       split: `split off ${quoteTitle(target)}`,
       regroup: `changed the level of ${quoteTitle(target)}`,
       edit: "edited it",
+      keep: "kept it as it was",
+      restore: target === node ? "restored it" : `restored ${quoteTitle(target)}`,
       join: `joined ${quoteTitle(target)} to the text before it`,
       insert: `put ${quoteTitle(target)} before the joined text`,
     }[action],
@@ -142,16 +144,13 @@ export function explainConflict(
     case "concurrent_split":
       if (conflict.attribute) {
         const [name, value] = [conflict.attribute, sides.at(-1)!.value];
-        const operations = sides
-          .slice(0, -1)
-          .map(({ target }): Operation => ({ op: "setAttribute", node: target!, name, value }));
         const change = value === null ? { deed: "removed it" } : { deed: "set it to", value };
         return {
           headline: `Split while “${name}” was changed`,
           outcome: "Only the first part has the change.",
           sides: [...sides.slice(0, -1).map(describeDeed), change],
           resolutions: [
-            { label: "Change all parts", operations },
+            { label: "Change all parts", side: sides.length - 1 },
             { label: "Keep as it is", operations: [] },
           ],
         };
@@ -298,6 +297,19 @@ export function explainConflict(
         ],
       };
     }
+    case "concurrent_choice":
+      return {
+        headline: "A conflict was resolved in different ways",
+        outcome: `The first choice was applied. Check the ${thing}.`,
+        sides: sides.map((side) =>
+          side.action === "edit"
+            ? { deed: `changed “${conflict.attribute}” in all parts` }
+            : side.action === "move"
+              ? { deed: "restored the order" }
+              : describeDeed(side),
+        ),
+        resolutions: [{ label: "Keep as it is", operations: [] }, ...restoration],
+      };
     case "repeated_request":
       return {
         headline: "One change was saved twice",

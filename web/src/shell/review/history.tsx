@@ -19,6 +19,8 @@ const DEEDS = new Map([
   ["text", "changed the text"],
   ["attributes", "changed its properties"],
   ["marks", "changed the formatting"],
+  ["split", "split it off the text before it"],
+  ["joined", "joined the next text to it"],
   ["moved", "moved it"],
   ["deleted", "deleted it"],
   ["restored", "restored it"],
@@ -40,6 +42,7 @@ function mergeTyping(items: HistoryItem[]): HistoryItem[] {
       isTyping(item) &&
       isTyping(newer) &&
       newer.author === item.author &&
+      newer.otherNode === item.otherNode &&
       !isPeak &&
       Math.abs(newer.timeMillis! - item.timeMillis!) < TYPING_PAUSE_MILLIS
     );
@@ -54,7 +57,8 @@ function isExtension(text: string, longer: string): boolean {
 }
 
 function describeChanges({ changes }: HistoryItem): string {
-  const shown = changes.includes("created") ? ["created"] : changes;
+  const mainChange = ["split", "joined", "created"].find((change) => changes.includes(change));
+  const shown = mainChange ? [mainChange] : changes;
   return new Intl.ListFormat("en-GB").format(shown.map((change) => DEEDS.get(change) ?? change));
 }
 
@@ -102,7 +106,8 @@ function Timeline({ workspace, node }: { workspace: Workspace; node: NodeId }) {
       )}
       <ol class="timeline">
         {mergeTyping(page.items).map((item) => {
-          const isPlacement = item.changes.includes("moved") || item.changes.includes("created");
+          const isPlacement =
+            !item.otherNode && (item.changes.includes("moved") || item.changes.includes("created"));
           const hasOtherContent =
             item.label !== current.label ||
             item.text !== current.text ||
@@ -128,7 +133,12 @@ function Timeline({ workspace, node }: { workspace: Workspace; node: NodeId }) {
                 </blockquote>
               )}
               <div class="card-actions">
-                {hasOtherContent && (
+                {item.otherNode && (
+                  <button class="link" onClick={() => workspace.showHistory(item.otherNode!)}>
+                    This text was in another item; show its history
+                  </button>
+                )}
+                {hasOtherContent && !item.otherNode && (
                   <ActionButton workspace={workspace} action={() => revertNode(item.edit)}>
                     Restore this version
                   </ActionButton>

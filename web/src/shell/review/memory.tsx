@@ -90,8 +90,9 @@ export function MemoryArea({ workspace }: { workspace: Workspace }) {
   const query = { limit: PAGE_SIZE, cursor: cursors.at(-1), q: text.trim() || undefined };
   const result = useQuery(workspace, async () => {
     const page = await workspace.api.requestJson<ItemPage<MemoryItem>>("GET", "/memory", { query });
-    const titles = await Promise.all(page.items.map((item) => loadTitle(workspace, item)));
-    return { ...page, titles };
+    const items = page.items.flatMap((item) => (item.nested ? [item.nested, item] : item));
+    const titles = await Promise.all(items.map((item) => loadTitle(workspace, item)));
+    return { ...page, items, titles };
   }, [cursors, query.q]);
   return (
     <>

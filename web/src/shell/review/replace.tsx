@@ -1,12 +1,30 @@
 import { useEffect, useRef, useState } from "preact/hooks";
 import type { ReplacementPreview } from "../../api/review-types";
-import type { NodeSummary } from "../../api/types";
+import type { NodeId, NodeSummary } from "../../api/types";
 import { useQuery } from "../use-query";
 import { formatCount } from "../wording";
 import type { Workspace } from "../workspace";
 import { PreviewCard } from "./change-list";
-import { ActionButton, EmptyState, QueryStatus } from "./parts";
+import { ActionButton, EmptyState, NodeLinks, QueryStatus } from "./parts";
 import { ScopeField, TextField, useDebounced } from "./fields";
+
+const MAX_HIT_COUNT = 1000;
+const MAX_PHRASE_LENGTH = 490;
+
+/** Returns the nodes that print `find` although their stored title and text lack it. */
+async function findDerivedNodes(
+  { api }: Workspace,
+  { find, matchCase, node }: { find: string; matchCase: boolean; node?: NodeId },
+): Promise<NodeId[]> {
+  if (!find.trim() || find.length > MAX_PHRASE_LENGTH) return [];
+  const foldCase = (text: string) => (matchCase ? text : text.toLowerCase());
+  const hasMatch = (text: string) => foldCase(text).includes(foldCase(find));
+  return (await api.searchManual(`"${find}"`, MAX_HIT_COUNT)).items
+    .filter((hit) => !node || [hit, ...hit.ancestors].some(({ id }) => id === node))
+    .filter(({ matches, excerpt }) => matches.length === 0 && hasMatch(excerpt))
+    .filter(({ isSection, label, title }) => !(isSection && hasMatch(label ?? title)))
+    .map(({ id }) => id);
+}
 
 /** Replaces a text in one edit. The button acts only on what the preview shows. */
 export function FindAndReplace({ workspace }: { workspace: Workspace }) {
@@ -30,11 +48,15 @@ export function FindAndReplace({ workspace }: { workspace: Workspace }) {
             body,
           })
         : null,
+      derivedNodes: await findDerivedNodes(workspace, body),
     }),
     [body],
     false,
   );
   const preview = result.value?.preview;
+  const derivedNodes = (result.value?.derivedNodes ?? []).filter(
+    (id) => !preview?.changes.some(({ node }) => node === id),
+  );
   const isCurrent = JSON.stringify(result.value?.body) === JSON.stringify(request);
   const updateFields = (update: Partial<typeof fields>) =>
     setFields((current) => ({ ...current, ...update }));
@@ -54,6 +76,7 @@ export function FindAndReplace({ workspace }: { workspace: Workspace }) {
       { ...body, matchDigest },
       `Replaced ${formatCount(matchCount, "occurrence")} of “${body.find}”.`,
     );
+    workspace.feedback.closeActionError();
     updateFields({ find: "", replace: "" });
   };
   return (
@@ -70,7 +93,16 @@ export function FindAndReplace({ workspace }: { workspace: Workspace }) {
         <ScopeField workspace={workspace} value={scope} onChange={setScope} />
       </div>
       {result.error && <QueryStatus result={result} />}
-      {preview?.matchCount === 0 && (
+      {derivedNodes.length > 0 && (
+        <section class="card" aria-label="Generated occurrences">
+          <p>
+            These items show “{result.value?.body.find}” through markup, a reference or reused
+            content. Replace changes only stored words, so they change only if their source does.
+          </p>
+          <NodeLinks workspace={workspace} nodes={derivedNodes} limit={4} />
+        </section>
+      )}
+      {preview?.matchCount === 0 && derivedNodes.length === 0 && (
         <EmptyState icon="search" title="Nothing to replace">
           No title or text here has “{result.value?.body.find}”.
         </EmptyState>

@@ -47,7 +47,32 @@ function useHighlights(workspace: Workspace, page: UnreadPage | undefined): Unre
   return sections ?? [];
 }
 
-function OwnEdits({ workspace, page }: { workspace: Workspace; page: UnreadPage }) {
+/** The peer also counts the sections whose edits left no difference, which it does not list. */
+function describeOverlap(page: UnreadPage, isFirstPage: boolean): string {
+  if (page.affectedSectionCount === 0) {
+    return page.complete
+      ? "Nobody else changed the same content"
+      : "None of the listed edits changed the same content";
+  }
+  const listedCount = page.items.filter(({ changes }) =>
+    changes.some(({ affectsReader }) => affectsReader),
+  ).length;
+  const listsAll = isFirstPage && (!page.next || listedCount < page.items.length);
+  const sectionCount = listsAll ? listedCount : page.affectedSectionCount;
+  return sectionCount === 0
+    ? "Others edited the same content, but it is as you left it"
+    : `Others changed or deleted the same content in ${formatCount(sectionCount, "section")}, listed first`;
+}
+
+function OwnEdits({
+  workspace,
+  page,
+  isFirstPage,
+}: {
+  workspace: Workspace;
+  page: UnreadPage;
+  isFirstPage: boolean;
+}) {
   const by = preferences.name.value;
   const { value } = useQuery(
     workspace,
@@ -83,13 +108,7 @@ function OwnEdits({ workspace, page }: { workspace: Workspace; page: UnreadPage 
             )}
           </li>
         )}
-        <li>
-          {page.affectedSectionCount === 0
-            ? page.complete
-              ? "Nobody else changed the same content"
-              : "None of the listed edits changed the same content"
-            : `Others changed or deleted the same content in ${formatCount(page.affectedSectionCount, "section")}, listed first`}
-        </li>
+        <li>{describeOverlap(page, isFirstPage)}</li>
       </ul>
     </section>
   );
@@ -182,7 +201,9 @@ export function UnreadChanges({ workspace }: { workspace: Workspace }) {
           This list and its counts omit them. “Mark as read” also marks them as read.
         </MissingEdits>
       )}
-      {page.ownEditCount > 0 && <OwnEdits workspace={workspace} page={page} />}
+      {page.ownEditCount > 0 && (
+        <OwnEdits isFirstPage={cursors.length === 0} workspace={workspace} page={page} />
+      )}
       {page.complete && page.items.length === 0 && (
         <p class="detail">These edits left no difference.</p>
       )}

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  *     that was also split or joined has all its paragraphs, separated by U+2029
  * @param source the former parent, the node that it was split from, or the one that it was joined
  *     to
- * @param beforeMarks with {@code afterMarks}, the marks of the two texts of a {@link Kind#TEXT}
+ * @param beforeMarks with {@code afterMarks}, the marks of the two texts of a {@link Kind#TEXT} or
+ *     {@link Kind#FORMATTED}
  */
 public record Change(
     Id node,
@@ -37,6 +38,10 @@ public record Change(
     return new Change(node, Kind.TEXT, null, before, after, null, beforeMarks, afterMarks);
   }
 
+  public Change withKind(Kind newKind) {
+    return new Change(node, newKind, attribute, before, after, source, beforeMarks, afterMarks);
+  }
+
   /** The lower-case name is the name in the HTTP interface. */
   public enum Kind {
     INSERTED,
@@ -49,6 +54,10 @@ public record Change(
     TEXT,
     FORMATTED,
     ATTRIBUTE,
+    /** The node prints other words through reused content, a key or a reference. */
+    DERIVED,
+    /** A conflict was closed with the shown value; {@code before} has the other sides. */
+    RESOLVED,
     /** The node was edited, but a history gap hides its earlier state. */
     UNKNOWN
   }

@@ -292,7 +292,10 @@ public final class DocumentSnapshot extends StateView {
         header.version.contains(entry)
             ? ChoiceConflicts.findPlacement(node, header.sites.pack(entry))
             : null;
-    return placement == null ? null : Placements.findPosition(nodes, node, placement);
+    // A retained parent hides the siblings that the mover saw.
+    return placement == null || nodes.getOwner(placement).state == NodeState.RETAINED
+        ? null
+        : Placements.findPosition(nodes, node, placement);
   }
 
   @Override

@@ -1,9 +1,7 @@
 package keel.core.history;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -21,6 +19,7 @@ import keel.core.Position;
 import keel.core.state.EntryKind;
 import keel.core.state.Node;
 import keel.core.table.ColumnPins;
+import keel.core.text.Marks;
 import keel.core.text.Words;
 import keel.core.tree.NodeText;
 import keel.core.tree.NodeViews;
@@ -265,16 +264,22 @@ public final class ChangeFinder {
         listPieces(id, after, before, piece -> findSplitOrigin(after.getId(piece.id), piece));
     String oldText = concatenateTexts(before, oldPieces);
     String text = concatenateTexts(after, pieces);
-    if (!oldText.replace(BREAK, "").equals(text.replace(BREAK, ""))) {
-      changes.add(
+    boolean hasEqualCharacters = oldText.replace(BREAK, "").equals(text.replace(BREAK, ""));
+    List<Mark> oldMarks = concatenateMarks(before, oldPieces, "");
+    List<Mark> marks = concatenateMarks(after, pieces, "");
+    if (!hasEqualCharacters
+        || !Marks.computeCoverage(oldMarks).equals(Marks.computeCoverage(marks))) {
+      Change change =
           Change.createTextChange(
               id,
               oldText,
               concatenateMarks(before, oldPieces, BREAK),
               text,
-              concatenateMarks(after, pieces, BREAK)));
-    } else if (!mapMarkedOffsets(before, oldPieces).equals(mapMarkedOffsets(after, pieces))) {
-      addChange(id, Change.Kind.FORMATTED, null);
+              concatenateMarks(after, pieces, BREAK));
+      changes.add(
+          hasEqualCharacters && listObjects(oldMarks).equals(listObjects(marks))
+              ? change.withKind(Change.Kind.FORMATTED)
+              : change);
     }
     oldPieces.forEach(piece -> compareNode(before.getId(piece.id)));
     pieces.forEach(piece -> compareNode(after.getId(piece.id)));
@@ -309,15 +314,11 @@ public final class ChangeFinder {
         .collect(Collectors.joining(BREAK));
   }
 
-  /** Returns, by type and attributes, the marked offsets in the concatenation of {@code pieces}. */
-  private static Map<Mark, BitSet> mapMarkedOffsets(ComparedState state, List<Node> pieces) {
-    Map<Mark, BitSet> offsets = new HashMap<>();
-    for (Mark mark : concatenateMarks(state, pieces, "")) {
-      offsets
-          .computeIfAbsent(new Mark(0, 0, mark.type(), mark.attributes()), _ -> new BitSet())
-          .set(mark.from(), mark.to());
-    }
-    return offsets;
+  /** The mark of an inline object is its content, and no format. */
+  private static List<Mark> listObjects(List<Mark> marks) {
+    return marks.stream()
+        .filter(mark -> mark.attributes().containsKey(Mark.OBJECT_ATTRIBUTE))
+        .toList();
   }
 
   private static List<Mark> concatenateMarks(

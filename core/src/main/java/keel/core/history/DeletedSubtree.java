@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param nodeCount the number of nodes that a restore brings back
  * @param path the labels from the manual's root to the parent
  * @param match the node that a search found in the subtree, or null without a search
+ * @param nested the innermost subtree that holds {@code match} and was deleted separately, if any
  */
 public record DeletedSubtree(
     SortKey key,
@@ -19,7 +20,8 @@ public record DeletedSubtree(
     Id deletion,
     int nodeCount,
     List<String> path,
-    @Nullable NodeView match) {
+    @Nullable NodeView match,
+    @Nullable DeletedSubtree nested) {
   /** Orders subtrees by the logical time of their deletion, latest first, on every peer alike. */
   public record SortKey(long timeMillis, Id node) implements Comparable<SortKey> {
     @Override

@@ -265,7 +265,19 @@ public final class MemoryArea {
         nodes.sites.unpack(findFirstMarker(findDeletedAncestor(root)).id()),
         countNodes(root),
         labels.reversed(),
-        match == PackedIds.NONE ? null : NodeViews.createView(nodes, nodes.getNode(match)));
+        match == PackedIds.NONE ? null : NodeViews.createView(nodes, nodes.getNode(match)),
+        match == PackedIds.NONE ? null : findNestedSubtree(root, match));
+  }
+
+  private @Nullable DeletedSubtree findNestedSubtree(Node root, long match) {
+    for (Node node = nodes.getNode(match);
+        node != null && node.id != root.id;
+        node = nodes.getParent(node)) {
+      if (Deletions.isDeletedDirectly(node) && !Joins.isJoined(nodes, node)) {
+        return describeSubtree(node, match);
+      }
+    }
+    return null;
   }
 
   /**

@@ -3,6 +3,7 @@ package keel.core.history;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
 import java.util.EnumSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -37,6 +38,8 @@ public final class NodeHistory {
   private final List<Node> textFamilies;
   private final NodeReplay replay;
   private final NodeSource replayed;
+  private final TextOrigins origins;
+  private final Map<Id, NodeVersion> otherVersions = new LinkedHashMap<>();
   private @Nullable NodeVersion latest;
 
   // The merged values after the last edit; its version has those of its author.
@@ -52,6 +55,9 @@ public final class NodeHistory {
     textFamilies = Joins.listConnectedFamilies(current, node);
     replay = new NodeReplay(current, LongList.of(node.id), true);
     replayed = replay.getNodes();
+    origins =
+        new TextOrigins(
+            node.isUndonePart() ? List.of() : NodeText.of(current, node).listSlices(), replayed);
   }
 
   /** Returns the nodes whose edits {@link #applyEdit} needs. */
@@ -64,37 +70,25 @@ public final class NodeHistory {
    * not change the node, is newer than the state, or the node's creation has not been replayed.
    */
   public @Nullable NodeVersion applyEdit(Edit edit) {
+    otherVersions.clear();
     if (!version.contains(edit.getId())) {
       return null;
     }
     EditDecoder.inspect(edit, sites, replay);
-    if (!replay.finishEdit()) {
+    if (!replay.finishEdit() || hasMissingJoinedNode()) {
       return null;
     }
+    boolean hadCharacters = origins.hadCharacters();
+    addOtherVersions(edit);
     Node node = replayed.findNode(currentNode.id);
     Node family = replayed.findNode(currentNode.textFamily);
-    if (node == null || family == null || hasMissingJoinedNode()) {
+    if (node == null || family == null) {
       return null;
     }
     NodeText shown = NodeText.of(replayed, node);
     String label =
         findWrittenValues(node, EntryKind.LABEL, edit).getOrDefault("", NodeViews.getLabel(node));
-    TextConflict.Version authored =
-        new TextConflict.Version(
-            sites.pack(edit.getId()), shown.getCharacters(), shown.getMarks(sites));
-    // The version is its author's also where the merge shows another's, so every side is
-    // recoverable.
-    for (TextConflict conflict : TextConflicts.findOpen(replayed, node).reversed()) {
-      for (TextConflict.Version side : conflict.versions()) {
-        Id change = sites.unpack(side.author());
-        if (change.site() == edit.site()
-            && change.counter() >= edit.firstCounter()
-            && !side.text().equals(conflict.shownText())) {
-          authored = authored.replaceSpan(conflict.spans().getFirst(), side);
-          break;
-        }
-      }
-    }
+    TextConflict.Version authored = findAuthoredText(shown, edit);
     String text = authored.text();
     Map<String, String> attributes = new TreeMap<>(NodeViews.getAttributes(node));
     attributes.putAll(findWrittenValues(node, EntryKind.ATTRIBUTE, edit));
@@ -104,7 +98,13 @@ public final class NodeHistory {
     Set<Change> changes = EnumSet.noneOf(Change.class);
     if (latest == null) {
       changes.add(Change.CREATED);
+      if (hadCharacters && currentNode.textFamily != currentNode.id && !text.isEmpty()) {
+        changes.add(Change.SPLIT);
+      }
     } else {
+      if (shown.listSlices().size() > latest.sources().size() && !text.equals(latest.text())) {
+        changes.add(Change.JOINED);
+      }
       addChange(changes, Change.LABEL, shownLabel, label);
       addChange(changes, Change.TEXT, latest.text(), text);
       addChange(changes, Change.ATTRIBUTES, shownAttributes, attributes);
@@ -142,6 +142,64 @@ public final class NodeHistory {
             placement,
             isDeleted);
     return latest;
+  }
+
+  /**
+   * Returns, by node, what the last edit made of the other nodes in which it changed text that this
+   * node has now, through a later split or join.
+   */
+  public Map<Id, NodeVersion> getOtherVersions() {
+    return otherVersions;
+  }
+
+  /** Returns whether the creation of the node has been replayed. */
+  public boolean hasVersion() {
+    return latest != null;
+  }
+
+  private void addOtherVersions(Edit edit) {
+    for (long owner : origins.findChangedOwners().toLongArray()) {
+      Node host = replayed.findNode(Joins.findHost(replayed, owner));
+      if (host != null && owner != currentNode.id && host.id != currentNode.id) {
+        Id id = sites.unpack(host.id);
+        TextConflict.Version authored = findAuthoredText(NodeText.of(replayed, host), edit);
+        boolean isNew = id.site() == edit.site() && id.counter() >= edit.firstCounter();
+        otherVersions.put(
+            id,
+            new NodeVersion(
+                edit.getId(),
+                edit.getAuthor(),
+                edit.wallClockMillis(),
+                Set.of(isNew ? Change.CREATED : Change.TEXT),
+                NodeViews.getLabel(host),
+                authored.text(),
+                NodeViews.getAttributes(host),
+                authored.marks(),
+                List.of(),
+                Candidates.getFirst(host),
+                host.hasDeleteMarker()));
+      }
+    }
+  }
+
+  private TextConflict.Version findAuthoredText(NodeText shown, Edit edit) {
+    TextConflict.Version authored =
+        new TextConflict.Version(
+            sites.pack(edit.getId()), shown.getCharacters(), shown.getMarks(sites));
+    // The version is its author's also where the merge shows another's, so every side is
+    // recoverable.
+    for (TextConflict conflict : TextConflicts.findOpen(replayed, shown.getNode()).reversed()) {
+      for (TextConflict.Version side : conflict.versions()) {
+        Id change = sites.unpack(side.author());
+        if (change.site() == edit.site()
+            && change.counter() >= edit.firstCounter()
+            && !side.text().equals(conflict.shownText())) {
+          authored = authored.replaceSpan(conflict.spans().getFirst(), side);
+          break;
+        }
+      }
+    }
+    return authored;
   }
 
   /** Returns the node that now holds the position of {@code earlier}, or null for the root. */

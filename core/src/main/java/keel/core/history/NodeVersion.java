@@ -54,6 +54,10 @@ public record NodeVersion(
     MARKS,
     MOVED,
     DELETED,
-    RESTORED
+    RESTORED,
+    /** With {@link #CREATED}: the node took its text from another. */
+    SPLIT,
+    /** With {@link #TEXT}: the text of another node was appended. */
+    JOINED
   }
 }

@@ -149,7 +149,9 @@ final class JoinConflicts {
       if (joins.isEmpty()) {
         joins = resolver.getIndex(member.textFamily).listJoinsOf(member.id);
       }
+      // A part of format 1 outlives a deleted ancestor through its own move, which is listed.
       if (end != null
+          && (deletion.node().id == host.id || !end.isPermanent())
           && !joins.isEmpty()
           && deletion.markers().stream()
               .anyMatch(

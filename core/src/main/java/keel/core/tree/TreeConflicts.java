@@ -172,20 +172,40 @@ record TreeConflicts(NodeSource nodes, NodeText text, ConflictSink sink) {
         && deletion.isInsertedLate(parent)) {
       return; // The root of a subtree that was inserted late stands for all of it.
     }
+    List<Conflict.Side> sides =
+        listLateEditSides(deletion, isJoined, nodes.getRules() != MergeRules.FORMAT_2);
+    if (sides.isEmpty()) {
+      return;
+    }
+    if (node.hasKind(EntryKind.DISMISSAL)) {
+      // A dismissal of format 1 or 2 names sides that include undone removals.
+      List<Conflict.Side> formerSides = listLateEditSides(deletion, isJoined, false);
+      if (ConflictFinder.isDismissed(node, Conflict.Kind.EDITED_WHILE_DELETED, formerSides)) {
+        sides = formerSides;
+      }
+    }
+    sink.addConflict(Conflict.Kind.EDITED_WHILE_DELETED, sides);
+  }
+
+  private List<Conflict.Side> listLateEditSides(
+      Deletion deletion, boolean isJoined, boolean excludesUndoneRemovals) {
     Map<Long, Conflict.Side> newestBySite = new TreeMap<>();
-    for (long id : findLateEdits(deletion, isJoined).longStream().sorted().toArray()) {
+    for (long id :
+        findLateEdits(deletion, isJoined, excludesUndoneRemovals).longStream().sorted().toArray()) {
 
       Id entry = nodes.sites.unpack(id);
       newestBySite.put(entry.site(), new Conflict.Side(Conflict.Action.EDIT, entry, null, null));
     }
-    if (!newestBySite.isEmpty()) {
-      List<Conflict.Side> sides = deletion.createSides(nodes.sites);
-      sides.addAll(newestBySite.values());
-      sink.addConflict(Conflict.Kind.EDITED_WHILE_DELETED, sides);
+    if (newestBySite.isEmpty()) {
+      return List.of();
     }
+    List<Conflict.Side> sides = deletion.createSides(nodes.sites);
+    sides.addAll(newestBySite.values());
+    return sides;
   }
 
-  private LongArrayList findLateEdits(Deletion deletion, boolean isJoined) {
+  private LongArrayList findLateEdits(
+      Deletion deletion, boolean isJoined, boolean excludesUndoneRemovals) {
     Node node = text.getNode();
     if (isJoined) { // The host shows the text and its marks.
       LongArrayList ids = deletion.findLateEdits(node, Text.EMPTY);
@@ -194,12 +214,12 @@ record TreeConflicts(NodeSource nodes, NodeText text, ConflictSink sink) {
     }
     Text ownText = text.segments().getFirst().slice().getText();
     LongArrayList ids = deletion.findLateEdits(node, ownText);
-    if (nodes.getRules() != MergeRules.FORMAT_2) {
+    if (excludesUndoneRemovals) {
       deletion.excludeUndoneRemovals(text.segments().getFirst().slice().family(), ownText, ids);
     }
     for (NodeText.Segment segment : text.listJoinedSegments()) {
       deletion.addLateText(segment.slice().getText(), ids);
-      if (nodes.getRules() != MergeRules.FORMAT_2) {
+      if (excludesUndoneRemovals) {
         deletion.excludeUndoneRemovals(segment.slice().family(), segment.slice().getText(), ids);
       }
     }

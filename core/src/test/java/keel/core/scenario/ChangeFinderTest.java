@@ -102,7 +102,7 @@ class ChangeFinderTest {
         },
         "SPLIT two p",
         "MOVED two A",
-        "FORMATTED p");
+        "FORMATTED p one two>one \u2029two");
   }
 
   @Test

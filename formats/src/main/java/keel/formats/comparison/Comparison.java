@@ -12,11 +12,13 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import keel.core.Change;
+import keel.core.Conflict;
 import keel.core.DocumentView;
 import keel.core.Id;
 import keel.core.NodeState;
 import keel.core.NodeView;
 import keel.core.document.DocumentSnapshot;
+import keel.formats.presentation.Presenter;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +29,9 @@ public final class Comparison {
   /** The position before {@code child}, or at the end of {@code parent} if that is null. */
   record Gap(Id parent, @Nullable Id child) {}
 
-  private record ChangeKey(Id node, Change.Kind kind, @Nullable String attribute) {}
+  /** {@code rejectedValue} tells the resolved conflicts of one node apart. */
+  private record ChangeKey(
+      Id node, Change.Kind kind, @Nullable String attribute, String rejectedValue) {}
 
   final DocumentSnapshot before;
   final DocumentSnapshot after;
@@ -41,6 +45,7 @@ public final class Comparison {
   private final Set<Id> reorderedNodes = new HashSet<>();
   private final Map<Id, Set<Id>> reorderedChildrenByParent = new HashMap<>();
   private final Set<ChangeKey> reportedKeys = new HashSet<>();
+  private @Nullable PrintedDifferences printedDifferences;
 
   /**
    * Compares the subtree of {@code root} in {@code after}, below the nodes that {@code entersNode}
@@ -53,6 +58,15 @@ public final class Comparison {
     this.root = root;
     this.entersNode = entersNode;
     isInSubtree = after.createSubtreeFilter(root);
+  }
+
+  /**
+   * Makes later walks report the nodes that print something else although their text is unchanged.
+   * A comparison of the whole manual lists the sources of those changes instead.
+   */
+  public void includeDerivedChanges(Presenter baseline, Presenter presenter) {
+    printedDifferences =
+        root.equals(after.getRootId()) ? null : new PrintedDifferences(baseline, presenter);
   }
 
   /** Returns the node {@code id}, or null if {@code state} lacks it or has deleted it. */
@@ -114,6 +128,12 @@ public final class Comparison {
         if (reorderedNodes.remove(node.id()) || !node.equals(former)) {
           reportNode(node.id(), former, node);
         }
+        if (former != null) {
+          listResolvedConflicts(node).forEach(this::reportChange);
+          if (printedDifferences != null) {
+            printedDifferences.findDerivedChange(former, node).ifPresent(this::reportChange);
+          }
+        }
       }
       boolean isEntered = entersNode.test(node);
       if (former != null && isEntered) {
@@ -126,6 +146,17 @@ public final class Comparison {
     public void leaveNode(NodeView node, int depth) {
       if (next == null && remainingPath.isEmpty()) {
         reportRemovals(new Gap(node.id(), null));
+      }
+    }
+
+    private void reportChange(Change change) {
+      if (reportedKeys.add(
+          new ChangeKey(
+              change.node(),
+              change.kind(),
+              change.attribute(),
+              change.kind() == Change.Kind.RESOLVED ? change.before() : ""))) {
+        consumer.accept(change);
       }
     }
 
@@ -153,9 +184,7 @@ public final class Comparison {
         changes.add(remainder);
       }
       for (Change change : changes) {
-        if (reportedKeys.add(new ChangeKey(change.node(), change.kind(), change.attribute()))) {
-          consumer.accept(change);
-        }
+        reportChange(change);
         if (isSplitOrJoin(change) && id.equals(change.node())) {
           reportMovesPastPart(Objects.requireNonNull(change.source()));
         }
@@ -203,6 +232,46 @@ public final class Comparison {
         ? null
         : new Change(
             id, node == null ? Change.Kind.DELETED : Change.Kind.INSERTED, null, "", "", null);
+  }
+
+  /** Returns the conflicts of {@code node} that were closed without a change of the shown value. */
+  private List<Change> listResolvedConflicts(NodeView node) {
+    List<Change> changes = new ArrayList<>(0);
+    for (Conflict conflict : before.getValueConflicts(node.id())) {
+      List<String> values =
+          conflict.sides().stream()
+              .map(side -> Objects.requireNonNullElse(side.value(), ""))
+              .toList();
+      String shown = values.getFirst();
+      boolean isKept =
+          switch (conflict.kind()) {
+            case CONCURRENT_LABEL -> node.label().equals(shown);
+            case CONCURRENT_ATTRIBUTE -> shown.equals(node.attributes().get(conflict.attribute()));
+            default -> hasOnlyShownText(node, conflict, values);
+          };
+      if (isKept
+          && after.getValueConflicts(node.id()).stream()
+              .flatMap(open -> open.sides().stream())
+              .noneMatch(side -> side.entry().equals(conflict.sides().getLast().entry()))) {
+        changes.add(
+            new Change(
+                node.id(),
+                Change.Kind.RESOLVED,
+                conflict.attribute(),
+                String.join(" | ", values.subList(1, values.size())),
+                shown,
+                null));
+      }
+    }
+    return changes;
+  }
+
+  /** A side that was chosen may contain the text that was shown. */
+  private boolean hasOnlyShownText(NodeView node, Conflict conflict, List<String> values) {
+    String former = before.getNode(node.id()).text();
+    return node.text().contains(former.substring(conflict.from(), conflict.to()))
+        && values.stream()
+            .allMatch(value -> former.contains(value) || !node.text().contains(value));
   }
 
   private boolean isSplitOrJoined(Id id) {

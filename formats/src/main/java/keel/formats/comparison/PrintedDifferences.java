@@ -7,13 +7,16 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import keel.core.Change;
 import keel.core.Id;
 import keel.core.NodeView;
 import keel.formats.presentation.Presentation;
 import keel.formats.presentation.PresentedText;
 import keel.formats.presentation.Presenter;
+import keel.formats.xml.Whitespace;
 
 /**
  * Compares what nodes print in two states. That can differ without an edit of the node, through
@@ -37,6 +40,36 @@ final class PrintedDifferences {
         || listReusedNodes(after, node).stream()
             .map(id -> new ReusedNode(id, before.enterReuse(former), after.enterReuse(node)))
             .anyMatch(this::hasReusedDifference);
+  }
+
+  /** Returns the difference of a node whose own label, text and marks are unchanged. */
+  Optional<Change> findDerivedChange(NodeView former, NodeView node) {
+    if (!former.label().equals(node.label())
+        || !former.text().equals(node.text())
+        || !former.marks().equals(node.marks())
+        || !hasDifference(former, node)) {
+      return Optional.empty();
+    }
+    NodeView source = after.findReusedNode(node);
+    return Optional.of(
+        new Change(
+            node.id(),
+            Change.Kind.DERIVED,
+            null,
+            formatNode(before, former),
+            formatNode(after, node),
+            source == null ? null : source.id()));
+  }
+
+  private static String formatNode(Presenter presenter, NodeView node) {
+    Presentation presentation = presenter.presentNode(node);
+    return Whitespace.normalizeText(
+        String.join(
+            " ",
+            presentation.heading(),
+            presentation.title().formatPrinted(),
+            presentation.formatAllText(),
+            presenter.formatReusedNodes(node)));
   }
 
   private boolean hasReusedDifference(ReusedNode reused) {

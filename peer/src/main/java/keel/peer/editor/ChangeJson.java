@@ -8,6 +8,7 @@ import keel.core.Id;
 import keel.core.NodeView;
 import keel.formats.Json;
 import keel.formats.NodeJson;
+import keel.formats.comparison.PrintedChange;
 import org.jspecify.annotations.Nullable;
 
 /** The JSON form of a change. */
@@ -31,12 +32,31 @@ public final class ChangeJson {
    */
   public static void writeFields(JsonGenerator json, Locator locator, Change change)
       throws IOException {
+    writeFields(json, locator, locator, change);
+  }
+
+  /** {@code baseline} has the state in which the earlier text is presented. */
+  public static void writeFields(
+      JsonGenerator json, Locator baseline, Locator locator, Change change) throws IOException {
+    PrintedChange printed =
+        PrintedChange.presentChange(change, baseline.presenter, locator.presenter);
+    boolean readsDifferently = printed != null && !printed.before().equals(printed.after());
     json.writeStringField("node", change.node().toString());
-    json.writeStringField("kind", Json.getPublicName(change.kind()));
+    json.writeStringField(
+        "kind",
+        Json.getPublicName(
+            change.kind() == Change.Kind.FORMATTED && readsDifferently
+                ? Change.Kind.TEXT
+                : change.kind()));
+    if (printed != null && readsDifferently && printed.hasGeneratedWords()) {
+      json.writeStringField("printedBefore", printed.before());
+      json.writeStringField("printedAfter", printed.after());
+    }
     if (change.attribute() != null) {
       json.writeStringField("attribute", change.attribute());
     }
-    if (!change.before().equals(change.after())) {
+    if (!change.before().equals(change.after())
+        || !change.beforeMarks().equals(change.afterMarks())) {
       json.writeStringField("before", change.before());
       json.writeStringField("after", change.after());
       if (!change.beforeMarks().isEmpty() || !change.afterMarks().isEmpty()) {

@@ -19,7 +19,7 @@ import keel.formats.xml.ConflictNotes;
 public final class Locator {
   final ManualTree tree;
   final OutlineRows rows;
-  private final Presenter presenter;
+  final Presenter presenter;
   private final Map<Id, Presenter.Summary> summaries = new HashMap<>();
 
   public Locator(Presenter presenter) {

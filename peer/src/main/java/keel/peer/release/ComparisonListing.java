@@ -5,6 +5,7 @@ import java.util.List;
 import keel.core.Change;
 import keel.core.Id;
 import keel.formats.comparison.Comparison;
+import keel.formats.presentation.Presenter;
 import keel.peer.api.context.RequestIds;
 import keel.peer.past.SelectedState;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +39,8 @@ public final class ComparisonListing {
   }
 
   /** Returns up to {@code count} changes from {@code index} on, and discards the earlier ones. */
-  List<Change> readChanges(int index, int count) {
+  List<Change> readChanges(int index, int count, Presenter formerPresenter, Presenter presenter) {
+    comparison.includeDerivedChanges(formerPresenter, presenter);
     int bufferIndex = startIndex;
     startIndex = Integer.MAX_VALUE; // A walk that fails cannot be continued.
     if (nextNode != null && bufferIndex + buffer.size() < index + count) {

@@ -36,18 +36,23 @@ public record ComparisonPage(String cursor, int limit) {
           "stale_cursor",
           "the state of cursor " + cursor + " is no longer retained; request the first page again");
     }
-    List<Change> walked = listing.readChanges(position.skipCount(), limit + 1);
+    Presenter baseline = presenterFactory.apply(listing.baseline);
+    Presenter presenter = presenterFactory.apply(listing.state);
+    List<Change> walked = listing.readChanges(position.skipCount(), limit + 1, baseline, presenter);
     List<Change> changes = walked.stream().limit(limit).toList();
     ComparisonCursor next =
         walked.size() > limit ? new ComparisonCursor(digest, position.skipCount() + limit) : null;
 
-    Locator formerLocator = new Locator(presenterFactory.apply(listing.baseline));
-    Locator locator = new Locator(presenterFactory.apply(listing.state));
+    Locator formerLocator = new Locator(baseline);
+    Locator locator = new Locator(presenter);
     json.writeArrayFieldStart("items");
     for (Change change : changes) {
       json.writeStartObject();
       ChangeJson.writeFields(
-          json, change.kind() == Change.Kind.DELETED ? formerLocator : locator, change);
+          json,
+          formerLocator,
+          change.kind() == Change.Kind.DELETED ? formerLocator : locator,
+          change);
       json.writeEndObject();
     }
     json.writeEndArray();

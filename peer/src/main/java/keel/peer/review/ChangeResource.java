@@ -232,13 +232,13 @@ final class ChangeResource {
     int index = 0;
     for (int itemCount = 0; index < sectionCount && itemCount < query.limit; index++) {
       UnreadEdits.Section section = unread.sortNodes(sections.get(index), order);
-      // A split is found from both its halves.
+      // Each half of a split also gives the changes of the other, which has its own authors.
       Map<Change, Id> nodesByChange = new LinkedHashMap<>();
       int omittedCount = 0;
       for (Id node : section.nodes()) {
         if (described.contains(node) && nodesByChange.size() < query.nodeLimit) {
-          changes
-              .listUnreadChanges(node, unread.mark, unread.reader)
+          changes.listUnreadChanges(node, unread.mark, unread.reader).stream()
+              .filter(change -> change.node().equals(node) || !unread.isReported(change.node()))
               .forEach(change -> nodesByChange.putIfAbsent(change, node));
         } else {
           omittedCount++;

@@ -93,7 +93,10 @@ final class RevertResource {
         copy.prepareEdit(request.author, revert.operations(), System.currentTimeMillis());
     pending.commit();
     DocumentSnapshot result = copy.createSnapshot();
-    List<Id> nodes = result.createEditSubjects().listSubjects(pending.getEdit()).reversed();
+    List<Id> nodes =
+        result.createEditSubjects().listSubjects(pending.getEdit()).reversed().stream()
+            .filter(node -> isChanged(history.snapshot(), result, node))
+            .toList();
     json.writeBooleanField("complete", request.edits != null || history.isComplete());
     NodeJson.writeIds(json, "edits", revert.edits().stream().map(Edit::getId).toList());
     NodeJson.writeIds(json, "skipped", copy.listSkippedNodes(pending.getEdit().getId()));
@@ -103,6 +106,13 @@ final class RevertResource {
         new Locator(queries.createPresenter(result)),
         result.listChangesSince(
             history.snapshot(), nodes.subList(0, Math.min(nodes.size(), PREVIEWED_NODE_COUNT))));
+  }
+
+  /** A skipped step may still write markers. The revert of a choice changes only a conflict. */
+  private static boolean isChanged(DocumentSnapshot before, DocumentSnapshot after, Id node) {
+    return !before.getVersion().contains(node)
+        || !after.listChangesSince(before, List.of(node)).isEmpty()
+        || after.getConflicts(node).size() != before.getConflicts(node).size();
   }
 
   private static List<Edit> findEdits(Request request, StoredHistory history) {

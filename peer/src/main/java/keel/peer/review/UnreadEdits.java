@@ -192,6 +192,10 @@ final class UnreadEdits {
     return Objects.requireNonNull(reportedActivities.get(node));
   }
 
+  boolean isReported(Id node) {
+    return reportedActivities.containsKey(node);
+  }
+
   boolean affectsReader(Id node) {
     return reportedOwnNodes.contains(node);
   }

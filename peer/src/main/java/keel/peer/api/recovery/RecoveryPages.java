@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import keel.core.Edit;
 import keel.core.Id;
 import keel.core.Mark;
@@ -35,16 +36,28 @@ public record RecoveryPages(DocumentSnapshot snapshot, StoredEdits edits) {
   public static final int MAX_PAGE_SIZE = Paging.MAX_PAGE_SIZE;
   private static final int EXCERPT_LENGTH = 200;
 
+  /** {@code otherNode} is null for a version of the requested node. */
+  private record HistoryItem(NodeVersion version, @Nullable Id otherNode) {
+    String formatCursor() {
+      return version.edit() + (otherNode == null ? "" : "." + otherNode);
+    }
+  }
+
   /** Writes the fields of a page of deleted subtrees; an empty {@code query} selects all. */
   public void writeMemoryPage(JsonGenerator json, String query, String cursor, int limit)
       throws IOException {
     SortKey start = cursor.isEmpty() ? null : parseSortKey(cursor);
     List<DeletedSubtree> found = snapshot.getMemoryArea().searchSubtrees(query, start, limit + 1);
     List<DeletedSubtree> page = found.subList(0, Math.min(limit, found.size()));
-    Map<Id, Edit> deletions = edits.findEdits(page.stream().map(DeletedSubtree::deletion).toList());
+    Map<Id, Edit> deletions =
+        edits.findEdits(
+            page.stream()
+                .flatMap(each -> Stream.concat(Stream.of(each), Stream.ofNullable(each.nested())))
+                .map(DeletedSubtree::deletion)
+                .toList());
     json.writeArrayFieldStart("items");
     for (DeletedSubtree subtree : page) {
-      writeSubtree(json, subtree, deletions.get(subtree.deletion()), query);
+      writeSubtree(json, subtree, deletions, query);
     }
     json.writeEndArray();
     SortKey last = found.size() > limit ? page.getLast().key() : null;
@@ -52,38 +65,47 @@ public record RecoveryPages(DocumentSnapshot snapshot, StoredEdits edits) {
         json, "next", last == null ? null : last.node() + "." + last.timeMillis());
   }
 
-  /** Writes the fields of a page of versions; a cursor is the edit of the last item sent. */
+  /** Writes the fields of a page of versions; a cursor names the last item sent. */
   public void writeHistoryPage(JsonGenerator json, String node, String cursor, int limit)
       throws IOException {
     NodeHistory history = snapshot.startHistory(RequestIds.parseNodeId(node, snapshot.getRootId()));
-    Id end = Id.parse(cursor);
-    ArrayDeque<NodeVersion> versions = new ArrayDeque<>();
+    ArrayDeque<HistoryItem> versions = new ArrayDeque<>();
     boolean[] hasEnded = {false};
-    replayVersions(
-        history,
-        version -> {
-          hasEnded[0] |= version.edit().equals(end);
+    Consumer<HistoryItem> collector =
+        item -> {
+          hasEnded[0] |= item.formatCursor().equals(cursor);
           if (!hasEnded[0]) {
-            versions.addFirst(version);
+            versions.addFirst(item);
             if (versions.size() > limit + 1) {
               versions.removeLast();
             }
           }
+        };
+    edits.forEachEditOfNodes(
+        history.listSourceNodes(),
+        edit -> {
+          NodeVersion own = history.applyEdit(edit);
+          if (own != null) {
+            collector.accept(new HistoryItem(own, null));
+          }
+          history
+              .getOtherVersions()
+              .forEach((other, version) -> collector.accept(new HistoryItem(version, other)));
         });
     if (!cursor.isEmpty() && !hasEnded[0]) {
       throw createBadCursor(cursor);
     }
-    json.writeBooleanField("complete", hasEnded[0] || !versions.isEmpty());
+    json.writeBooleanField("complete", history.hasVersion());
     boolean hasMore = versions.size() > limit;
     if (hasMore) {
       versions.removeLast();
     }
     json.writeArrayFieldStart("items");
-    for (NodeVersion version : versions) {
-      writeVersion(json, version, history.findParent(version));
+    for (HistoryItem item : versions) {
+      writeVersion(json, item, history.findParent(item.version()));
     }
     json.writeEndArray();
-    Json.writeNullableField(json, "next", hasMore ? versions.getLast().edit() : null);
+    Json.writeNullableField(json, "next", hasMore ? versions.getLast().formatCursor() : null);
   }
 
   /** Reports the versions from the oldest on; none if the node's creation is not stored yet. */
@@ -99,9 +121,10 @@ public record RecoveryPages(DocumentSnapshot snapshot, StoredEdits edits) {
   }
 
   private static void writeSubtree(
-      JsonGenerator json, DeletedSubtree subtree, @Nullable Edit deletion, String query)
+      JsonGenerator json, DeletedSubtree subtree, Map<Id, Edit> deletions, String query)
       throws IOException {
     NodeView root = subtree.root();
+    Edit deletion = deletions.get(subtree.deletion());
     json.writeStartObject();
     json.writeStringField("node", root.id().toString());
     Json.writeNullableField(json, "parent", root.parent());
@@ -116,6 +139,10 @@ public record RecoveryPages(DocumentSnapshot snapshot, StoredEdits edits) {
       json.writeNullField("timeMillis");
     } else {
       writeEdit(json, deletion.getId(), deletion.getAuthor(), deletion.wallClockMillis());
+    }
+    if (subtree.nested() != null) {
+      json.writeFieldName("nested");
+      writeSubtree(json, subtree.nested(), deletions, query);
     }
     NodeView match = subtree.match();
     if (match != null) {
@@ -134,9 +161,13 @@ public record RecoveryPages(DocumentSnapshot snapshot, StoredEdits edits) {
     json.writeEndObject();
   }
 
-  private void writeVersion(JsonGenerator json, NodeVersion version, @Nullable Id parent)
+  private void writeVersion(JsonGenerator json, HistoryItem item, @Nullable Id parent)
       throws IOException {
+    NodeVersion version = item.version();
     json.writeStartObject();
+    if (item.otherNode() != null) {
+      json.writeStringField("otherNode", item.otherNode().toString());
+    }
     writeEdit(json, version.edit(), version.author(), version.wallClockMillis());
     writeStrings(json, "changes", version.changes().stream().map(Json::getPublicName).toList());
     json.writeStringField("label", version.label());
