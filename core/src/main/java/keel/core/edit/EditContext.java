@@ -48,7 +48,10 @@ final class EditContext implements StepSink {
   /** While an undo is applied: whether its author, on this device, has spent an id. */
   LongPredicate undoingAuthor = _ -> false;
 
-  /** Tests whether the version of a text whose latest change has a given id includes the undone edit. */
+  /**
+   * Tests whether the version of a text whose latest change has a given id includes the undone
+   * edit.
+   */
   LongPredicate includesUndoneEdit = _ -> false;
 
   /** What the author of the current operation saw; null if that is the current version. */

@@ -55,8 +55,7 @@ record StaleMarks(EditContext edit, Revision revision) {
             .mapToLong(Entry::id)
             .findFirst()
             .orElse(family.id);
-    HiddenSide side =
-        HiddenSide.of(id, family.id, number, after);
+    HiddenSide side = HiddenSide.of(id, family.id, number, after);
     new SideOperations(edit)
         .setSideOpen(
             family,

@@ -38,12 +38,14 @@ final class UndoDisputes {
 
   /**
    * Returns {@code inverses} without the steps in each text whose choice is disputed again, or
-   * whose hidden side an undo of format 3 has changed. It reports those texts as skipped. Call it before the first step.
+   * whose hidden side an undo of format 3 has changed. It reports those texts as skipped. Call it
+   * before the first step.
    */
   List<Inverse> skipDisputedChoices(List<Inverse> inverses) {
     closingWinners.clear();
     for (Inverse inverse : inverses) {
-      if (inverse instanceof Inverse.RevertEntry(_, TextSides entry, boolean wasOpened) && wasOpened) {
+      if (inverse instanceof Inverse.RevertEntry(_, TextSides entry, boolean wasOpened)
+          && wasOpened) {
         closingWinners.add(entry.winner());
       }
     }

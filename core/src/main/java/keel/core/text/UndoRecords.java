@@ -4,8 +4,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import keel.core.state.Entry.TextSides;
 import keel.core.state.EntryKind;
 import keel.core.state.HiddenSide;
@@ -16,9 +14,9 @@ import keel.core.state.SiteTable;
 import keel.core.state.Text;
 
 /**
- * The closed sides that an undo of format 3 wrote. A <i>promotion</i> closes a hidden side that is shown
- * because the shown one was undone. A <i>withdrawal</i> closes a hidden side that was undone, and
- * has its base as the second side.
+ * The closed sides that an undo of format 3 wrote. A <i>promotion</i> closes a hidden side that is
+ * shown because the shown one was undone. A <i>withdrawal</i> closes a hidden side that was undone,
+ * and has its base as the second side.
  */
 public final class UndoRecords {
   // The text of a last side without keys; see Confirmations.

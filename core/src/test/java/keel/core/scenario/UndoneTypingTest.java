@@ -12,7 +12,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 
-/** Typing that its author has undone yields to a concurrent edit. Once they conflict, the undo is skipped. */
+/**
+ * Typing that its author has undone yields to a concurrent edit. Once they conflict, the undo is
+ * skipped.
+ */
 class UndoneTypingTest {
   private final List<Peer> peers = Scenario.createPeers("R(S(t'Set 50 Nm'))", 2);
   private final Peer colleague = peers.getFirst();
