@@ -180,6 +180,24 @@ record EntryCopies(TableNodes nodes, NodeView table) {
    * differs from it; or null.
    */
   @Nullable NodeView findChangedSource(NodeView copy) {
+    NodeView successor = copy;
+    try {
+      for (NodeView source : listSources(copy)) {
+        String hash = hashContent(source);
+        if (!hash.equals(getInitialHash(successor)) && !hash.equals(hashContent(copy))) {
+          return source;
+        }
+        successor = source;
+      }
+    } catch (ArchiveUnavailableException e) {
+      // The children of a source are not fetched yet.
+    }
+    return null;
+  }
+
+  /** Returns the direct and indirect sources of {@code copy}, the nearest first. */
+  List<NodeView> listSources(NodeView copy) {
+    List<NodeView> sources = new ArrayList<>();
     Set<Id> visitedIds = new HashSet<>();
     try {
       for (NodeView node = copy;
@@ -188,17 +206,13 @@ record EntryCopies(TableNodes nodes, NodeView table) {
         if (sourceId == null) {
           break;
         }
-        NodeView source = nodes.getNode(sourceId);
-        String hash = hashContent(source);
-        if (!hash.equals(getInitialHash(node)) && !hash.equals(hashContent(copy))) {
-          return source;
-        }
-        node = source;
+        node = nodes.getNode(sourceId);
+        sources.add(node);
       }
-      return null;
     } catch (ArchiveUnavailableException | InvalidOperationException e) {
-      return null; // As in hasCurrentSource.
+      // As in hasCurrentSource.
     }
+    return sources;
   }
 
   /**

@@ -34,8 +34,8 @@ final class SpanIds {
   static final String COPY_COLUMNS = TableAttributes.PREFIX + "copy-columns-";
 
   /**
-   * On an entry, followed by a column id: a resize has removed that column, whose {@link #SPANS}
-   * has the span.
+   * On an entry, followed by a column id: a resize has removed that column, although its {@link
+   * #SPANS} or a source of the entry has it in the span.
    */
   static final String EXCLUDED = TableAttributes.PREFIX + "excluded-";
 

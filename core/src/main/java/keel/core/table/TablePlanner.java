@@ -361,9 +361,12 @@ public final class TablePlanner {
     if (EntryCopies.isCopy(entry)) {
       operations.add(new Operation.SetAttribute(entry.id(), EntryCopies.RESIZED, "true"));
     }
+    Set<String> copiedColumns =
+        EntryCopies.isCopy(entry) ? findEntry(rowIndex, entry).listColumns() : Set.of();
     for (Grid.Column column : grid.columns()) {
       if (!grid.columns().subList(columnIndex, columnIndex + columnSpan).contains(column)
-          && SpanIds.isNamedByColumn(entry, grid.table(), column.id())) {
+          && (copiedColumns.contains(column.id())
+              || SpanIds.isNamedByColumn(entry, grid.table(), column.id()))) {
         operations.add(
             new Operation.SetAttribute(entry.id(), SpanIds.EXCLUDED + column.id(), "true"));
       }

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import keel.core.Id;
 import keel.core.NodeState;
 import keel.core.NodeView;
@@ -29,7 +30,7 @@ final class UncoveredSlots {
   static final String CHANGED_SPAN = TableAttributes.PREFIX + "changed-span";
 
   /** A cell of the span, and the entry of the span in it. */
-  private record Part(int rowIndex, Grid.Cell cell, SourceEntry entry) {
+  private record Part(int rowIndex, Grid.Cell cell, SourceEntry entry, Set<String> sourceColumns) {
     boolean coversRow(int index) {
       return rowIndex <= index && index < rowIndex + cell.rowSpan();
     }
@@ -53,12 +54,28 @@ final class UncoveredSlots {
         if (SpanIds.getSpanId(entry.node()).equals(spanId)) {
           for (Grid.Cell cell : grid.rows().get(rowIndex).cells()) {
             if (cell.entries().contains(entry.node())) {
-              parts.add(new Part(rowIndex, cell, entry));
+              parts.add(new Part(rowIndex, cell, entry, listSourceColumns(entry.node())));
             }
           }
         }
       }
     }
+  }
+
+  /**
+   * Returns the columns that the replaced sources of {@code entry} name, which a concurrent resize
+   * may have added.
+   */
+  private Set<String> listSourceColumns(NodeView entry) {
+    return source.copies.listSources(entry).stream()
+        .takeWhile(
+            replaced ->
+                !replaced.state().isVisible() && replaced.attributes().containsKey(CHANGED_SPAN))
+        .flatMap(replaced -> replaced.attributes().entrySet().stream())
+        .filter(attribute -> attribute.getKey().startsWith(SpanIds.COLUMNS))
+        .flatMap(attribute -> SpanIds.parseIds(attribute.getValue()).stream())
+        .filter(column -> !entry.attributes().containsKey(SpanIds.EXCLUDED + column))
+        .collect(Collectors.toSet());
   }
 
   /** Returns the pins for a command that changes the rows or columns of {@code entry}. */
@@ -87,6 +104,7 @@ final class UncoveredSlots {
         new ArrayList<>(listSpanRows(nodes, table.row, view, -1, maxGapLength).reversed());
     rows.add(table.row);
     rows.addAll(listSpanRows(nodes, table.row, view, 1, maxGapLength));
+    addStartRows(nodes, rows);
     table.selectRows(rows);
     Id tableId = nodes.sites.unpack(table.table.id);
     String spanId = SpanIds.getSpanId(view);
@@ -119,9 +137,20 @@ final class UncoveredSlots {
         }
       }
     }
-    // The first row of a span has no pin.
-    return rows.subList(
-        0, direction < 0 && rowCount > 0 ? Math.min(rowCount + 1, rows.size()) : rowCount);
+    return rows.subList(0, rowCount);
+  }
+
+  /** Prepends the rows in which a span across the first of {@code rows} may start. */
+  private static void addStartRows(NodeSource nodes, List<Node> rows) {
+    for (int count = 0; count < SpanRows.MAX_GAP_LENGTH; count++) {
+      Node above = ChildLists.findSibling(nodes, rows.getFirst(), -1);
+      if (above == null
+          || !above.type.equals("row")
+          || !SpanRows.namesAnySpan(NodeViews.createView(nodes, rows.getFirst()))) {
+        return;
+      }
+      rows.addFirst(above);
+    }
   }
 
   /** A value in any row of the table retains such a column, which then ends the cell. */
@@ -180,6 +209,7 @@ final class UncoveredSlots {
   private boolean namesColumn(Part part, Grid.Column column) {
     Set<String> named = builder.findNamedColumns(part.entry);
     return (named.isEmpty() ? part.entry.listColumns() : named).contains(column.id())
+        || part.sourceColumns.contains(column.id())
         || SpanIds.isNamedByColumn(part.entry.node(), source.table, column.id());
   }
 }

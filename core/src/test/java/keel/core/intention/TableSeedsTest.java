@@ -6,6 +6,7 @@ import keel.core.intention.IntentionChecker.WorkloadType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Rare histories of the {@code tables} and {@code spans} workloads. */
 class TableSeedsTest {
@@ -29,6 +30,21 @@ class TableSeedsTest {
   @Test
   void undoneDeletionOfAnInterruptedCellAddsNoCopy() {
     assertNoViolation(WorkloadType.TABLES, 71021856);
+    assertNoViolation(WorkloadType.SPANS, 71004154);
+  }
+
+  @Test
+  void cellThatASpanFromAnEarlierRowEndsIsListed() {
+    assertNoViolation(WorkloadType.SPANS, 71003586);
+  }
+
+  /** See journal/bug-undone-cell-value-stays-in-tree.md. */
+  @Test
+  @ExpectedToFail(
+      value = "only the grid omits the listed copy",
+      withExceptions = AssertionError.class)
+  void outdatedCopyOfADividedCellLeavesTheTree() {
+    assertNoViolation(WorkloadType.SPANS, 71035547);
   }
 
   private static void assertNoViolation(WorkloadType type, long seed) {

@@ -88,6 +88,15 @@ class UncoveredSlotTest {
   }
 
   @Test
+  void resizeThatACopyMissesIsListed() {
+    assertRowIsListed(
+        MERGED_TABLE,
+        createCommand(planner -> planner.planDeleteRow(1)),
+        planner -> planner.planSetSpans(1, 1, 2, 3),
+        1);
+  }
+
+  @Test
   void columnThatAnotherRowRetainsInsideTheCellIsListed() {
     assertRowIsListed(
         PLAIN_TABLE,
