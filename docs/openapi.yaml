@@ -655,9 +655,9 @@ paths:
         `insertRow` takes `row` and `offset`, the new index relative to that row (0 is above it). `insertColumn` and
         `moveColumn` take `column` and such an `offset`. With `columnSpan`, that many columns move together. They pass a
         merged cell whole; a move that would divide one, or change its first column, is 400. `deleteRow` takes `row`,
-        and a cell that spans from it moves to the next row. `deleteColumn` takes `column`. `setSpans` takes `row`,
+        and a cell that spans from it is copied to the next row. `deleteColumn` takes `column`. `setSpans` takes `row`,
         `column`, `rowSpan` and `columnSpan`, and the cells that it comes to cover must be empty.
-        A column command is 400 if a content reference shares rows between this table and another.
+        A column command is `shared_rows` if a content reference shares rows between this table and another.
 
         A command is one atomic edit, which is also the only item of the reply's `edits`. Edits that make entries name
         the columns that they are in may precede it; they change no grid.
@@ -1779,6 +1779,14 @@ components:
           description: For `setSpans`, its last slot. If the counts no longer reach exactly that, the reply is `bad_range`.
           type: object
           properties: { row: { type: string }, column: { type: string } }
+        otherTables:
+          description: Further tables, such as the other `tgroup`s under the same headings. The command changes all or none.
+          type: array
+          maxItems: 1000
+          items:
+            type: object
+            required: [table]
+            properties: { table: { type: string }, row: { type: string }, column: { type: string } }
         base:
           description: For `deleteRow` and `deleteColumn`, as in `POST /edits`. A later change is then a conflict.
           type: object

@@ -181,10 +181,22 @@ export function explainConflict(
       if (sides[0]!.action === "edit" && sides[1]!.action === "move") {
         return {
           headline: "A row lacks the value of its merged cell",
-          outcome: "The cell was copied into a row that was moved at the same time.",
+          outcome:
+            "Another change of the table has cut the cell short. Type the value there, or merge again.",
           sides: [
-            { deed: `made the copy ${quoteTitle(sides[0]!.target)}` },
-            { deed: `left the row ${quoteTitle(sides[1]!.target)} without it` },
+            { deed: `added the cell ${quoteTitle(sides[0]!.target)}` },
+            { deed: `added the row ${quoteTitle(sides[1]!.target)}` },
+          ],
+          resolutions: [{ label: "Keep as it is", operations: [] }],
+        };
+      }
+      if (sides[0]!.action === "edit" && sides[1]!.action === "delete") {
+        return {
+          headline: "A merged cell may cover one row too many",
+          outcome: `Check whether its value applies to the row ${quoteTitle(sides[0]!.target)}.`,
+          sides: [
+            { deed: "shortened it on an earlier release" },
+            { deed: "deleted one of its rows" },
           ],
           resolutions: [{ label: "Keep as it is", operations: [] }],
         };
