@@ -124,8 +124,11 @@ def selectCells (heads : List Entry) (region : List (List Cell)) (block : List C
   | some author => (·.isIn author)
   | none => selectWords heads block
 
+/-- Applies `selectCells`, but finds the author once instead of for each cell. -/
 def mergeRegion (heads : List Entry) (region : List (List Cell)) : List Cell :=
-  region.flatMap fun block => block.filter (selectCells heads region block)
+  match findRegionAuthor heads region with
+  | some author => region.flatMap (·.filter (·.isIn author))
+  | none => region.flatMap fun block => block.filter (selectWords heads block)
 
 def mergeCells (heads : List Entry) (cells : List Cell) : List Cell :=
   (listRegions heads cells).flatMap (mergeRegion heads)
@@ -222,17 +225,24 @@ theorem selectCells_cases (nonempty : heads ≠ []) :
       by simp only [inAll, Bool.or_true]⟩
   · exact .inl ⟨_, findProposedHead_mem nonempty, rfl⟩
 
-theorem mergeRegion_of_author {author : Entry} (found : findRegionAuthor heads region = some author) :
+theorem mergeRegion_eq : mergeRegion heads region =
+    region.flatMap fun block => block.filter (selectCells heads region block) := by
+  unfold mergeRegion selectCells
+  cases findRegionAuthor heads region <;> rfl
+
+theorem mergeRegion_of_author {author : Entry}
+    (found : findRegionAuthor heads region = some author) :
     mergeRegion heads region = region.flatten.filter (·.isIn author) := by
-  simp only [mergeRegion, selectCells, found, List.filter_flatten, List.flatMap_def]
+  simp only [mergeRegion_eq, selectCells, found, List.filter_flatten, List.flatMap_def]
 
 theorem sentences_of_mergeRegion (nonempty : heads ≠ []) (digit : hasDigit heads region)
     (offline : isLiveTyping heads region.flatten = false) :
     (∃ author ∈ heads, mergeRegion heads region = region.flatten.filter (·.isIn author)) ∨
-      areSentencesAuthored (listVersions heads region) ((mergeRegion heads region).map (·.value)) := by
+      areSentencesAuthored (listVersions heads region)
+        ((mergeRegion heads region).map (·.value)) := by
   cases found : findRegionAuthor heads region
   case some => exact .inl ⟨_, mem_of_findRegionAuthor nonempty found, mergeRegion_of_author found⟩
-  simp only [mergeRegion, selectCells, found]
+  simp only [mergeRegion_eq, selectCells, found]
   unfold findRegionAuthor at found
   split at found
   · cases found
@@ -263,7 +273,7 @@ theorem word_of_mergeCells {word : List Int} (nonempty : heads ≠ [])
       · exact (congrFun eq cell).trans (List.all_eq_true.1 inAll head mem)
       · exact common cell inAll)
   simp only [List.flatMap_assoc, List.flatMap_map, renderCells] at shown
-  simp only [mergeCells, mergeRegion, List.map_flatMap, shown, List.mem_flatMap] at mem
+  simp only [mergeCells, mergeRegion_eq, List.map_flatMap, shown, List.mem_flatMap] at mem
   obtain ⟨region, inText, block, inRegion, mem⟩ := mem
   obtain ⟨head, isHead, mem⟩ : ∃ head ∈ heads,
       word ∈ listWords (renderCells block (·.isIn head)) := by

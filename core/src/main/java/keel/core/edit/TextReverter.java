@@ -2,10 +2,8 @@ package keel.core.edit;
 
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
-import java.util.IdentityHashMap;
-import java.util.LinkedHashMap;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -14,10 +12,8 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import keel.core.NodeState;
 import keel.core.state.Entry;
-import keel.core.state.EntryKind;
 import keel.core.state.Inverse;
 import keel.core.state.Node;
-import keel.core.state.OrderKeys;
 import keel.core.state.Text;
 import keel.core.text.Markups;
 import keel.core.text.TextRange;
@@ -27,8 +23,9 @@ import keel.core.tree.TextDifference;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Undoes changes of text. It leaves alone a range that someone has changed since or that {@link UndoDisputes is disputed}, together with the
- * adjoining keystrokes that the same edit undoes, and reports that.
+ * Undoes changes of text. It leaves alone a range that someone has changed since or that {@link
+ * UndoDisputes is disputed}, together with the adjoining keystrokes that the same edit undoes, and
+ * reports that.
  */
 final class TextReverter {
   /**
@@ -77,7 +74,8 @@ final class TextReverter {
     SplicedRange range = SplicedRange.of(family, splice.removed(), splice.inserted(), edit.sites);
     Text current = family.text.slice(range.getStart(), range.getEnd());
     Reverted last = new Reverted(range, current, splice);
-    if (isUnchanged(range, splice) && !hasChangedNumberMarks(range, splice)
+    if (isUnchanged(range, splice)
+        && !hasChangedNumberMarks(range, splice)
         && (lastSkippedStep == null || !areAdjacent(lastSkippedStep, last))) {
       if (current.length() == 0 && (reverted.isEmpty() || !areAdjacent(reverted.getLast(), last))) {
         new EqualChanges(edit).keepOtherRemoval(range, splice.removed());
@@ -269,6 +267,9 @@ final class TextReverter {
     }
     if (splice.before() == null || splice.after() == null) {
       return true;
+    }
+    if (!range.findSentence(edit.nodes).allowsUndo(splice)) {
+      return false;
     }
     if (disputes.isDisputed(range)) {
       return false;

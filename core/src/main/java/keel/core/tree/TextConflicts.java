@@ -18,6 +18,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import keel.core.Mark;
 import keel.core.MergeRules;
+import keel.core.legacy.LegacyTextMerger;
 import keel.core.state.Entry.TextSides;
 import keel.core.state.EntryKind;
 import keel.core.state.HiddenSide;
@@ -254,6 +255,11 @@ public final class TextConflicts {
       int to = paragraph.text.findOffset(last, side.upper(), sites);
       to = Words.isInsideWord(characters, to) ? Words.findEnd(characters, to) : to;
       if (from < to && !Words.isInsideWord(characters, from) && to <= span.from()) {
+        // Another side in this paragraph could not be placed among two spans.
+        if (!LegacyTextMerger.implementsRules(nodes.getRules())
+            && Words.split(characters.substring(to, span.from())).isEmpty()) {
+          return List.of(new Span(host.id, from, characters.length()));
+        }
         return List.of(
             new Span(host.id, span.from(), characters.length()), new Span(host.id, from, to));
       }

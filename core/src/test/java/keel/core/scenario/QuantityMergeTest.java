@@ -10,7 +10,6 @@ import keel.core.text.Words;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No merge, undo or resolution shows a quantity that nobody wrote. */
 class QuantityMergeTest {
@@ -256,7 +255,6 @@ class QuantityMergeTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void toleranceAroundAWordIsNeverCombined() {
     partsOfOneNumberAreNeverCombined("5 Nm ± 1", "5", "50", "1", "10");
   }

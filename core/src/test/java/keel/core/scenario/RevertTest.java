@@ -23,9 +23,10 @@ class RevertTest {
 
   @Test
   void keepsLaterWordsOfTheSameParagraph() {
+    shareEdit(author.replaceText("p", " now", ". Do it now"));
     Id mistake = shareEdit(author.replaceText("p", "Torque", "Bend"));
     reverter.replaceText("p", "now", "today");
-    assertReverted(mistake, "M(A(p'Torque to 50 Nm today' q'Check it') B)");
+    assertReverted(mistake, "M(A(p'Torque to 50 Nm. Do it today' q'Check it') B)");
   }
 
   @Test

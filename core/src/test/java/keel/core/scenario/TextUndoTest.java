@@ -30,13 +30,14 @@ class TextUndoTest {
   }
 
   @Test
-  void changeOfAnotherWordDoesNotPreventTheUndo() {
+  void changeOfAnotherSentenceDoesNotPreventTheUndo() {
+    author.replaceText("p", " to", ". To");
     Id edit = author.replaceText("p", "50", "65");
     Peer.synchronize(peers);
     colleague.replaceText("p", "Set", "Turn");
     Peer.synchronize(peers);
     assertThat(author.document.listSkippedNodes(author.undoEdit(edit))).isEmpty();
-    assertThat(author.getText("p")).isEqualTo("Turn it to 50 Nm");
+    assertThat(author.getText("p")).isEqualTo("Turn it. To 50 Nm");
   }
 
   @Test
@@ -60,16 +61,17 @@ class TextUndoTest {
 
   @Test
   void otherRangesOfTheEditAreUndone() {
+    author.replaceText("p", " to", ". To");
     Id node = author.getId("p");
     Id edit =
         author.apply(
             new Operation.Splice(node, 0, 3, "Put", null),
-            new Operation.Splice(node, 10, 2, "65", null));
+            new Operation.Splice(node, 11, 2, "65", null));
     Peer.synchronize(peers);
     colleague.replaceText("p", "65", "55");
     Peer.synchronize(peers);
     assertThat(author.document.listSkippedNodes(author.undoEdit(edit))).containsExactly(node);
-    assertThat(author.getText("p")).isEqualTo("Set it to 55 Nm");
+    assertThat(author.getText("p")).isEqualTo("Set it. To 55 Nm");
   }
 
   @Test

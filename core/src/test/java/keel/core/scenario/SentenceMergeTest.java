@@ -1,0 +1,152 @@
+package keel.core.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import keel.core.Conflict;
+import keel.core.Id;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A sentence with a digit is one unit in a merge, a conflict and an undo. */
+class SentenceMergeTest {
+  private List<Peer> peers;
+  private Peer first;
+  private Peer second;
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Use old to 20 bar.",
+        "Bruk old maks. 20 bar.",
+        "Use old ca. M20.",
+        "Use old f.eks. Loctite 20.",
+        "Use old Max. Torque 20 Nm.",
+        "Use old type B. Size 20.",
+        "old、20 bar"
+      })
+  void changesOfOneSentenceConflictAndShowTheChangedNumber(String text) {
+    createPeers(text);
+    first.replaceText("t", "20", "15");
+    second.replaceText("t", "old", "new");
+
+    assertThat(mergeText()).isEqualTo(text.replace("20", "15"));
+    assertThat(listSides()).containsExactly(text.replace("20", "15"), text.replace("old", "new"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Use old oil. Add 20 l.", "Add 20 kg! “Use old oil.”", "old。20 bar。"})
+  void changesOfTwoSentencesMerge(String text) {
+    createPeers(text);
+    first.replaceText("t", "20", "15");
+    second.replaceText("t", "old", "new");
+
+    assertThat(mergeText()).isEqualTo(text.replace("20", "15").replace("old", "new"));
+    assertThat(listSides()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"50, 55, teh, the", "50, 55, Nm, lbf", "Nm, lbf, teh, the"})
+  void laterChangeHidesNoChangedValue(
+      String firstOld, String firstNew, String secondOld, String secondNew) {
+    createPeers("Set teh nut to 50 Nm now.");
+    first.replaceText("t", firstOld, firstNew);
+    String expected = first.getText("t");
+    second.clockMillis += 60_000;
+    second.replaceText("t", secondOld, secondNew);
+
+    assertThat(mergeText()).isEqualTo(expected);
+  }
+
+  @Test
+  void distantChangesOfALongSentenceAreNeitherMergedNorUndone() {
+    String text = "Use 10 bar" + " and so on".repeat(24) + " to 20 bar.";
+    createPeers(text);
+    first.replaceText("t", "10", "18");
+    second.replaceText("t", "20", "15");
+    assertThat(mergeText()).isEqualTo(text.replace("20", "15"));
+
+    createPeers(text);
+    Id edit = first.replaceText("t", "10", "1");
+    mergeText();
+    second.replaceText("t", "20", "5");
+    String expected = mergeText();
+    assertThat(first.document.listSkippedNodes(first.undoEdit(edit))).hasSize(1);
+    assertThat(second.document.listSkippedNodes(second.revertEdits(edit))).hasSize(1);
+    assertThat(mergeText()).isEqualTo(expected);
+  }
+
+  @Test
+  void undoRemovesANewSentenceAfterAChangeOfThePreviousOne() {
+    createPeers("Use 50 Nm.");
+    Id edit = first.spliceText("t", 10, 0, " Add 5 l.");
+    mergeText();
+    second.replaceText("t", "50", "55");
+    mergeText();
+    first.undoEdit(edit);
+
+    assertThat(mergeText()).isEqualTo("Use 55 Nm.");
+  }
+
+  @Test
+  void newSentencesStayOutsideAConflict() {
+    createPeers("Use 50 Nm.");
+    first.replaceText("t", "50", "55");
+    first.spliceText("t", 10, 0, " Then wait.");
+    second.replaceText("t", "50", "60");
+    second.spliceText("t", 0, 0, "Oil it. ");
+
+    assertThat(mergeText()).isEqualTo("Oil it. Use 60 Nm. Then wait.");
+    assertThat(listSides()).containsExactly("Use 60 Nm.", "Use 55 Nm.");
+  }
+
+  @Test
+  void liveInsertionsAroundATypistsOlderWordsConflict() {
+    createPeers("");
+    first.typeText("t", 0, "Use 10 to 20 bar.");
+    mergeText();
+    first.typeText("t", 12, "0");
+    second.typeText("t", 6, "0");
+    mergeText();
+
+    assertThat(listSides()).containsExactlyInAnyOrder("Use 100 to 20 bar.", "Use 10 to 200 bar.");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void firstDigitOfASentenceExtendsItsHiddenSides(boolean hasSeenConflict) {
+    createPeers("Keep it at the limit now. Then wait.");
+    first.replaceText("t", "at", "above");
+    second.replaceText("t", "at", "below");
+    first.receiveEdits(second.log);
+    first.replaceText("t", "wait", "stop");
+    peers.getLast().receiveEdits(hasSeenConflict ? first.log : List.of());
+    peers.getLast().replaceText("t", "limit", "50 bar");
+    mergeText();
+
+    assertThat(listSides())
+        .contains("Keep it above the limit now.")
+        .doesNotContain("Keep it above the 50 bar now.");
+  }
+
+  private void createPeers(String text) {
+    peers = Scenario.createPeers("R(t'" + text + "')", 3);
+    first = peers.get(0);
+    second = peers.get(1);
+  }
+
+  private String mergeText() {
+    Peer.synchronize(peers);
+    assertThat(second.describeState()).isEqualTo(first.describeState());
+    return first.getText("t");
+  }
+
+  private List<String> listSides() {
+    return first.document.listConflicts().stream()
+        .flatMap(conflict -> conflict.sides().stream())
+        .map(Conflict.Side::value)
+        .toList();
+  }
+}
