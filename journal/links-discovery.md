@@ -30,7 +30,7 @@ Netty's query and response encoders both match any addressed message. In one pip
 the other's messages, and since datagram errors are dropped, nothing was sent and nothing logged.
 The test across two network namespaces caught it. Each codec now accepts only its own type.
 
-## Periodic announcements leave the mDNS group
+## Periodic announcements stay in the mDNS group
 
 A code review (by a model) noted that RFC 6762, section 8.3, forbids periodic announcements. Every printer and phone on the network had to parse them.
 
@@ -38,12 +38,13 @@ A code review (by a model) noted that RFC 6762, section 8.3, forbids periodic an
 | --- | --- |
 | Only continuous queries, whose interval doubles up to an hour | Not enough. When a switch's uplink returns, no interface changes, so two groups that know no current address of each other could wait an hour. |
 | Periodic queries instead | The same traffic, and section 5.2 forbids it too. |
-| Periodic announcements in a group of Keel's own, 239.255.77.1 with a TTL of 1, and continuous queries in the mDNS group | Chosen. Only Keel's peers receive the periodic traffic. |
+| Periodic announcements in a group of Keel's own, 239.255.77.1 with a TTL of 1, and continuous queries in the mDNS group | Built (`3eb6e7b8`) and withdrawn. Only Keel's peers receive the periodic traffic, but every yard would have to change its firewalls. |
+| Periodic announcements in the mDNS group | Kept, although they depart from the RFC. |
 
-The cost: a firewall or switch that passes only 224.0.0.251 leaves the continuous queries, which start again at each address change. Only veth pairs and Linux
+With a group of its own, a firewall or switch that passes only 224.0.0.251 leaves the continuous queries, so a heal could wait an hour. Only veth pairs and Linux
 bridges were tested. The doubled query of an isolated peer remains, although the RFC asks for a second between queries.
 
 ## Limits
 
 IPv4 only, link-local addresses included. Only queries for the manual's subtype are answered;
-generic browsers see those answers. No goodbye record is sent.
+generic browsers see the periodic announcements. No goodbye record is sent.

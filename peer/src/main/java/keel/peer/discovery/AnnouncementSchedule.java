@@ -35,7 +35,6 @@ final class AnnouncementSchedule {
   /** The expected number of peers of a larger overlay that answer an unconfirmed address. */
   static final int ANSWER_COUNT = 32;
 
-  private static final long MAX_QUERY_INTERVAL_MILLIS = 3_600_000;
   private static final int MAX_REMEMBERED_ADDRESSES = 4_096;
   private static final long NEVER = Long.MIN_VALUE / 2;
 
@@ -44,8 +43,6 @@ final class AnnouncementSchedule {
   private long lastSentMillis;
   private long dueMillis;
   private boolean isAnswerRequired;
-  private boolean hasUnansweredQuery;
-  private long queryIntervalMillis = MIN_GAP_MILLIS;
   private @Nullable Object querySender;
   private long queryMillis = NEVER;
   private long isolationStartMillis = NEVER;
@@ -62,23 +59,7 @@ final class AnnouncementSchedule {
     return dueMillis;
   }
 
-  /** Returns whether the announcement that is due answers a query. */
-  boolean hasUnansweredQuery() {
-    return hasUnansweredQuery;
-  }
-
-  /**
-   * Returns the time until the next continuous query. It doubles, as RFC 6762, section 5.2,
-   * requires.
-   */
-  long takeQueryIntervalMillis() {
-    long intervalMillis = queryIntervalMillis;
-    queryIntervalMillis = Math.min(2 * intervalMillis, MAX_QUERY_INTERVAL_MILLIS);
-    return intervalMillis;
-  }
-
   void recordOwnAnnouncement(long nowMillis) {
-    hasUnansweredQuery = false;
     isAnswerRequired = false;
     lastSentMillis = nowMillis;
     dueMillis = nowMillis + drawInterval();
@@ -86,7 +67,6 @@ final class AnnouncementSchedule {
 
   void recordOtherAnnouncement(long nowMillis) {
     if (!isAnswerRequired) {
-      hasUnansweredQuery = false;
       dueMillis = Math.min(nowMillis + drawInterval(), lastSentMillis + MAX_SILENCE_MILLIS);
     }
   }
@@ -110,7 +90,6 @@ final class AnnouncementSchedule {
 
   void recordQuery(Object sender, long nowMillis) {
     isAnswerRequired |= sender.equals(querySender) && nowMillis - queryMillis < MIN_GAP_MILLIS;
-    hasUnansweredQuery = true;
     querySender = sender;
     queryMillis = nowMillis;
     scheduleAnswer(nowMillis);

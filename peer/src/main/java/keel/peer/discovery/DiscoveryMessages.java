@@ -44,12 +44,6 @@ final class DiscoveryMessages {
   static final InetSocketAddress GROUP =
       new InetSocketAddress(NetUtil.createInetAddressFromIpAddressString("224.0.0.251"), 5353);
 
-  /**
-   * Carries the unsolicited announcements that RFC 6762, section 8.3, forbids in {@link #GROUP}.
-   */
-  static final InetSocketAddress PERIODIC_GROUP =
-      new InetSocketAddress(NetUtil.createInetAddressFromIpAddressString("239.255.77.1"), 5353);
-
   private static final String SERVICE = "._keel._tcp.local.";
   private static final String VERSION_ENTRY = "txtvers=1";
   private static final String ADDRESS_KEY = "address=";
@@ -69,7 +63,7 @@ final class DiscoveryMessages {
         .addRecord(DnsSection.QUESTION, new DefaultDnsQuestion(subtype, DnsRecordType.PTR));
   }
 
-  DatagramDnsResponse createAnnouncement(InetSocketAddress address, InetSocketAddress group) {
+  DatagramDnsResponse createAnnouncement(InetSocketAddress address) {
     String addressText = Addresses.toPeerAddress(address).toString();
     String tag = computeTag(addressText);
     String name = "keel-" + tag.substring(0, 16);
@@ -79,7 +73,7 @@ final class DiscoveryMessages {
     ByteBuf text = Unpooled.buffer();
     writeStrings(text, VERSION_ENTRY, ADDRESS_KEY + addressText, TAG_KEY + tag);
     ByteBuf host = Unpooled.wrappedBuffer(address.getAddress().getAddress());
-    DatagramDnsResponse response = new DatagramDnsResponse(null, group, 0);
+    DatagramDnsResponse response = new DatagramDnsResponse(null, GROUP, 0);
     response.setAuthoritativeAnswer(true);
     for (DnsRecord answer :
         List.of(

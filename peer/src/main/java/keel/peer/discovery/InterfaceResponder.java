@@ -1,5 +1,6 @@
 package keel.peer.discovery;
 
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -34,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 /** Announces one address and listens for others on one interface. Owned by the event loop. */
 @SuppressWarnings("FutureReturnValueIgnored") // A lost datagram is followed by the next.
 final class InterfaceResponder extends SimpleChannelInboundHandler<DnsMessage> {
-  /** RFC 6762, section 11. Routers do not forward the mDNS group, whatever the TTL. */
+  /** RFC 6762, section 11. Routers do not forward the group, whatever the TTL. */
   private static final int IP_TTL = 255;
 
   private static final int FLAGS_OFFSET = 2;
@@ -45,7 +46,7 @@ final class InterfaceResponder extends SimpleChannelInboundHandler<DnsMessage> {
   private final BooleanSupplier isIsolated;
   private final Supplier<Set<PeerAddress>> confirmedAddresses;
   private final Set<PeerAddress> uncheckedAddresses = new HashSet<>();
-  private final NioDatagramChannel channel;
+  private final Channel channel;
   private final AnnouncementSchedule schedule =
       new AnnouncementSchedule(new SplittableRandom(), getNowMillis());
   private @Nullable ScheduledFuture<?> timer;
@@ -69,9 +70,9 @@ final class InterfaceResponder extends SimpleChannelInboundHandler<DnsMessage> {
       socket
           .setOption(StandardSocketOptions.SO_REUSEADDR, true)
           .setOption(StandardSocketOptions.IP_MULTICAST_IF, networkInterface)
+          .setOption(StandardSocketOptions.IP_MULTICAST_TTL, IP_TTL)
           .bind(new InetSocketAddress(DiscoveryMessages.GROUP.getPort()))
           .join(DiscoveryMessages.GROUP.getAddress(), networkInterface);
-      socket.join(DiscoveryMessages.PERIODIC_GROUP.getAddress(), networkInterface);
     } catch (IOException e) {
       socket.close();
       throw e;
@@ -117,32 +118,9 @@ final class InterfaceResponder extends SimpleChannelInboundHandler<DnsMessage> {
   @Override
   public void channelActive(ChannelHandlerContext context) {
     // In the other order, the announcement would suppress the answers to the query.
-    sendAnnouncement(DiscoveryMessages.GROUP);
-    queryContinuously();
+    channel.writeAndFlush(messages.createAnnouncement(ownAddress));
+    channel.writeAndFlush(messages.createQuery());
     resetTimer();
-  }
-
-  private void queryContinuously() {
-    if (channel.isOpen()) {
-      sendQuery();
-      channel
-          .eventLoop()
-          .schedule(
-              this::queryContinuously, schedule.takeQueryIntervalMillis(), TimeUnit.MILLISECONDS);
-    }
-  }
-
-  private void sendQuery() {
-    sendMessage(messages.createQuery(), DiscoveryMessages.GROUP);
-  }
-
-  private void sendAnnouncement(InetSocketAddress group) {
-    sendMessage(messages.createAnnouncement(ownAddress, group), group);
-  }
-
-  private void sendMessage(DnsMessage message, InetSocketAddress group) {
-    channel.config().setTimeToLive(group.equals(DiscoveryMessages.GROUP) ? IP_TTL : 1);
-    channel.writeAndFlush(message);
   }
 
   @Override
@@ -169,8 +147,8 @@ final class InterfaceResponder extends SimpleChannelInboundHandler<DnsMessage> {
       }
       uncheckedAddresses.add(address);
       if (schedule.shouldRepeatQuery(isIsolated.getAsBoolean(), getNowMillis())) {
-        sendQuery();
-        sendQuery();
+        channel.write(messages.createQuery());
+        channel.writeAndFlush(messages.createQuery());
       }
     }
   }
@@ -199,10 +177,7 @@ final class InterfaceResponder extends SimpleChannelInboundHandler<DnsMessage> {
 
   private void announce() {
     if (channel.isOpen()) {
-      sendAnnouncement(
-          schedule.hasUnansweredQuery()
-              ? DiscoveryMessages.GROUP
-              : DiscoveryMessages.PERIODIC_GROUP);
+      channel.writeAndFlush(messages.createAnnouncement(ownAddress));
       schedule.recordOwnAnnouncement(getNowMillis());
       resetTimer();
     }

@@ -113,17 +113,4 @@ class AnnouncementScheduleTest {
     schedule.recordOtherAnnouncement(MAX_SILENCE_MILLIS - 1);
     assertThat(schedule.getDueMillis()).isEqualTo(MAX_SILENCE_MILLIS);
   }
-
-  @Test
-  void onlyAnAnswerUsesTheMulticastDnsGroupAndQueriesBackOff() {
-    AnnouncementSchedule schedule = new AnnouncementSchedule(new SplittableRandom(1), 0);
-    assertThat(schedule.hasUnansweredQuery()).isFalse();
-    schedule.recordQuery("sender", 0);
-    assertThat(schedule.hasUnansweredQuery()).isTrue();
-    schedule.recordOwnAnnouncement(schedule.getDueMillis());
-    assertThat(schedule.hasUnansweredQuery()).isFalse();
-    assertThat(LongStream.generate(schedule::takeQueryIntervalMillis).limit(20).toArray())
-        .startsWith(1000, 2000, 4000)
-        .endsWith(3_600_000);
-  }
 }

@@ -17,8 +17,7 @@ import org.junit.jupiter.api.Test;
 class DiscoveryMessagesTest {
   private final DiscoveryMessages messages = createMessages(1, 32);
   private final DnsResponse announcement =
-      messages.createAnnouncement(
-          new InetSocketAddress(InetAddress.ofLiteral("10.9.0.1"), 7700), DiscoveryMessages.GROUP);
+      messages.createAnnouncement(new InetSocketAddress(InetAddress.ofLiteral("10.9.0.1"), 7700));
 
   @Test
   void messagesAreAcceptedForTheSameManualWhateverItsSecret() {
