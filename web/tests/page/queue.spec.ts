@@ -179,7 +179,6 @@ test("outline commands that wait for the peer keep their rows", async ({ openSec
   await expect(page.getByTestId("reachability")).toContainText("not answering");
   await pressKeys(page, "Delete", "Delete");
   await peer.start();
-  await page.getByRole("dialog").getByRole("button", { name: "Delete" }).click();
   await expect(page.getByTestId("notices")).toContainText("Nothing was changed");
   await expectRows(page, ["Manual", "1 Hull", "1.1 Pumps!"]);
 });

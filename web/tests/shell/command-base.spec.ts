@@ -75,6 +75,19 @@ test("Delete in a menu keeps what was moved in while it was open", async ({ manu
   expect((await peer.api.getNode(getId("Anodes"))).state).toBe("live");
 });
 
+test("a Delete key that waits for the peer keeps what is moved in meanwhile", async ({
+  manual,
+}) => {
+  const { page, peer, getId, editRemotely } = manual;
+  await getRow(page, "2.2 Coolers").click();
+  await page.route("**/size", (route) => route.abort());
+  await Promise.all([page.waitForRequest("**/size"), pressKeys(page, "Delete")]);
+  await editRemotely({ op: "move", node: getId("Anodes"), parent: getId("Coolers") });
+  await page.unroute("**/size");
+  await expectConflicts(manual, ["moved_while_deleted"]);
+  expect((await peer.api.getNode(getId("Anodes"))).state).toBe("live");
+});
+
 for (const command of ["Split the parent here", "Move up", "Indent", "Outdent", "New section"]) {
   test(`${command} in a menu changes no chapter that the row entered meanwhile`, async ({
     manual,
