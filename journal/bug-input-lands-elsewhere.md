@@ -10,7 +10,7 @@ Found by independent testers and a code review (models). The tests are `caret`, 
 | `removeFormat` deleted the selection. | Every unexpected transaction counted as a deletion. | Only one that removes exactly the selected text does. Any other renders the model again. |
 | The first key replaced the title of a DITA `topichead`. | The `navtitle` was generated text in an empty label. | The page edits a default title as the label. |
 | `1<br>1/2` was pasted as "1 1/2". | A `br` became a space. | Each line is a paragraph. A caption has only one line, so it gets "; ". |
-| An outdented substep lost its step's condition. | Only the condition of its list was copied. | That of the step is copied too; differing values refuse the outdent. |
+| An outdented substep left its step's condition silently. | Keel cannot know whether that is meant. | A notice says so. |
 
 ## Wrong guesses
 
@@ -18,6 +18,7 @@ Found by independent testers and a code review (models). The tests are `caret`, 
 - Putting the selection after the widget fixed End, but broke Left and Home at the end of a line: 2 of 20 key sequences in a listing, and 4 of 20 in wrapped text.
 - Classifying transactions was not enough: a formatting command over two paragraphs still deleted the selection, because ProseMirror
   invents a Backspace for a change that resembles a join. Such keys are ignored after a formatting `input` event.
+- Copying the step's condition to an outdented substep was tried a [second time](bug-items-lose-list-condition.md), and again made Tab and Shift+Tab add a condition.
 
 ## Limits
 

@@ -18,7 +18,9 @@ for (const [name, content] of [
   });
 }
 
-test("an outdented substep keeps the condition of its step", async ({ openImport }) => {
+test("an outdent says that a substep has left the condition of its step", async ({
+  openImport,
+}) => {
   const section = await openImport(
     createDita('<ol><li product="tug">Open<ol><li>Vent</li></ol></li></ol>'),
   );
@@ -26,5 +28,6 @@ test("an outdented substep keeps the condition of its step", async ({ openImport
   await pressKeys(section.page, "Shift+Tab");
   await waitUntilSaved(section.page);
   const items = (await section.peer.exportNodes()).filter(({ type }) => type === "li");
-  expect(items[1]).toMatchObject({ parent: items[0]!.parent, attributes: { product: "tug" } });
+  expect(items[1]!.parent).toBe(items[0]!.parent);
+  await expect(section.page.locator("#notices")).toContainText("no longer under the conditions");
 });

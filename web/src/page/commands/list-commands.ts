@@ -48,14 +48,13 @@ export function outdentItems(draft: Draft): void {
   }
   const afterList = parent === owner ? [] : listLaterSiblings(draft.model, parent);
   const later = listLaterSiblings(draft.model, last);
-  const sources = parent === owner ? [owner] : [parent, owner];
-  const conditions = readConditions(sources);
+  const conditions = parent === owner ? undefined : readConditions([parent]);
   const hasOtherValue = (node: PageNode) =>
     Object.entries(conditions ?? {}).some(
       ([name, value]) => (node.attributes[name] ?? value) !== value,
     );
   if (
-    [...sources, ...items, ...later].some(hasOtherValue) ||
+    [...items, ...later].some(hasOtherValue) ||
     (afterList.length > 0 && readConditions([last, parent, owner])) ||
     (later.length > 0 && readConditions([last, owner]))
   ) {
@@ -70,6 +69,14 @@ export function outdentItems(draft: Draft): void {
   draft.moveNodesForward(items, owner.parent!, owner.id);
   if (parent !== owner && parent.label === "" && draft.getNode(parent.id).children.length === 0) {
     draft.applyOperation({ op: "delete", node: parent.id });
+  }
+  // The condition is not copied, because Tab and Shift+Tab would then add it to any item.
+  const ownerConditions = Object.entries(readConditions([owner]) ?? {});
+  const lacksCondition = ({ id }: PageNode) =>
+    ownerConditions.some(([name, value]) => draft.getNode(id).attributes[name] !== value);
+  if (items.some(lacksCondition)) {
+    draft.refusal =
+      "The outdented text is no longer under the conditions or flags of its former step. Undo puts it back.";
   }
 }
 
