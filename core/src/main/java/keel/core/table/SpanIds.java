@@ -50,6 +50,14 @@ final class SpanIds {
         && parseIds(table.attributes().get(SPANS + column)).contains(getSpanId(entry));
   }
 
+  /**
+   * Returns the attribute of a row whose copy of {@code entry} was extended to {@code column}. It
+   * outlasts a concurrent undo that deletes the copy.
+   */
+  static String formatWidenedName(NodeView entry, String column) {
+    return TableAttributes.PREFIX + "copy-widened-" + getSpanId(entry) + "-" + column;
+  }
+
   static boolean hasSpanId(NodeView entry) {
     return entry.attributes().containsKey(SPAN);
   }

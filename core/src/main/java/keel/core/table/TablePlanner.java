@@ -361,14 +361,20 @@ public final class TablePlanner {
     if (EntryCopies.isCopy(entry)) {
       operations.add(new Operation.SetAttribute(entry.id(), EntryCopies.RESIZED, "true"));
     }
-    Set<String> copiedColumns =
-        EntryCopies.isCopy(entry) ? findEntry(rowIndex, entry).listColumns() : Set.of();
-    for (Grid.Column column : grid.columns()) {
-      if (!grid.columns().subList(columnIndex, columnIndex + columnSpan).contains(column)
-          && (copiedColumns.contains(column.id())
-              || SpanIds.isNamedByColumn(entry, grid.table(), column.id()))) {
+    Set<String> formerColumns = findEntry(rowIndex, entry).listColumns();
+    for (int index = 0; index < grid.columns().size(); index++) {
+      String column = getColumn(index).id();
+      if (index < columnIndex || index >= columnIndex + columnSpan) {
+        if (formerColumns.contains(column)
+            || SpanIds.isNamedByColumn(entry, grid.table(), column)) {
+          operations.add(new Operation.SetAttribute(entry.id(), SpanIds.EXCLUDED + column, "true"));
+        }
+      } else if (EntryCopies.isCopy(entry) && !formerColumns.contains(column)) {
         operations.add(
-            new Operation.SetAttribute(entry.id(), SpanIds.EXCLUDED + column.id(), "true"));
+            new Operation.SetAttribute(
+                grid.rows().get(rowIndex).node().id(),
+                SpanIds.formatWidenedName(entry, column),
+                "true"));
       }
     }
     Set<Operation> pins =

@@ -74,7 +74,6 @@ final class UncoveredSlots {
         .flatMap(replaced -> replaced.attributes().entrySet().stream())
         .filter(attribute -> attribute.getKey().startsWith(SpanIds.COLUMNS))
         .flatMap(attribute -> SpanIds.parseIds(attribute.getValue()).stream())
-        .filter(column -> !entry.attributes().containsKey(SpanIds.EXCLUDED + column))
         .collect(Collectors.toSet());
   }
 
@@ -199,17 +198,18 @@ final class UncoveredSlots {
                 || SpanRows.isNamedByRow(part.entry.node(), grid.rows().get(rowIndex).node())));
   }
 
-  /** As {@link #hasRow}. */
   private boolean hasColumn(Part part, int columnIndex) {
-    return part.coversColumn(columnIndex)
-        || (parts.stream().noneMatch(other -> other.coversColumn(columnIndex))
-            && namesColumn(part, grid.columns().get(columnIndex)));
+    return part.coversColumn(columnIndex) || namesColumn(part, grid.columns().get(columnIndex));
   }
 
   private boolean namesColumn(Part part, Grid.Column column) {
+    String widenedName = SpanIds.formatWidenedName(part.entry.node(), column.id());
     Set<String> named = builder.findNamedColumns(part.entry);
     return (named.isEmpty() ? part.entry.listColumns() : named).contains(column.id())
-        || part.sourceColumns.contains(column.id())
+        || (!part.entry.node().attributes().containsKey(SpanIds.EXCLUDED + column.id())
+            && (part.sourceColumns.contains(column.id())
+                || source.rows.stream()
+                    .anyMatch(row -> row.node().attributes().containsKey(widenedName))))
         || SpanIds.isNamedByColumn(part.entry.node(), source.table, column.id());
   }
 }

@@ -38,6 +38,16 @@ class TableSeedsTest {
     assertNoViolation(WorkloadType.SPANS, 71003586);
   }
 
+  @Test
+  void resizeOfACopyThatAnUndoDeletesIsListed() {
+    assertNoViolation(WorkloadType.SPANS, 71029663);
+  }
+
+  @Test
+  void columnThatOnlyOnePartOfADividedCellCoversIsListed() {
+    assertNoViolation(WorkloadType.SPANS, 71045532);
+  }
+
   /** See journal/bug-undone-cell-value-stays-in-tree.md. */
   @Test
   @ExpectedToFail(
