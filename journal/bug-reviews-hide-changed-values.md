@@ -9,6 +9,7 @@ Independent testers (models) found these.
 | A conflict that was closed with "Keep this" was not listed | Only nodes were compared. | Their value conflicts are compared too. | The same |
 | History gave a value to whoever split or joined its step | It followed the node, not its text. | `TextOrigins` follows the node's key ranges through the same replay. | `AttributionApiTest` |
 | Both halves of a split listed a change of one, each with its own author | `ChangeFinder` returns the changes of both. | A node that is listed itself keeps its changes. | The same |
+| A revert left "55 kNm" in a step that had only been extended | After one skipped step, every later step required equal neighbouring words, in any node. | Only a skip in the same paragraph counts. | `PartialRevertTest` |
 | A revert's preview counted skipped nodes | A skipped step still writes markers. | It counts the nodes that differ. | The same |
 | A move to the end of a deleted chapter read "at the start" | The siblings are hidden. | No position is given under a retained parent. | The same |
 | Replace denied a text that the page shows | It reads stored text. | The panel also asks the search, and lists the generated occurrences. | `review-wording.spec.ts` |

@@ -26,4 +26,4 @@ has changed. It writes a confirmation, so a concurrent choice of a side conflict
 ## Limits
 
 The reviewer picks each difference if the history has a gap, if one side's edit had seen the other's (a splice against a stale revision,
-or typing after the merge), or if the paragraph was split off concurrently. Each request replays the paragraph's history, so a card makes it only on a click.
+or typing after the merge), or if adjacent changes align ambiguously: "dd 20" to "y z 20" also reads as an insertion before 20. Each request replays the paragraph's history, so a card makes it only on a click.

@@ -80,8 +80,17 @@ final class InverseRecorder implements StepSink {
     InverseRecorder recorder = new InverseRecorder(current, replay, outline);
     EditDecoder.inspect(edit, recorder.nodes.sites, recorder);
     recorder.inverses.removeIf(recorder::isPin);
+    recorder.inverses.removeIf(recorder::addsInvisibleMark);
     recorder.addNumberGuards();
     return recorder.inverses;
+  }
+
+  /** Its revert would match by value, and so remove the mark of a side that is shown by then. */
+  private boolean addsInvisibleMark(Inverse inverse) {
+    return inverse instanceof Inverse.RevertMark(long id, Entry.Markup markup, boolean wasInserted)
+        && wasInserted
+        && nodes.getNode(id).findEntry(markup.id()) >= 0
+        && Markups.countCharacters(markup, nodes.getNode(id).text, nodes.sites) == 0;
   }
 
   /** The marks of the characters that the edit has spliced need no guard. */

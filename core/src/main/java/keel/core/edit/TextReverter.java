@@ -41,6 +41,7 @@ final class TextReverter {
   private final List<Reverted> reverted = new ArrayList<>();
   private @Nullable SplicedRange lastSkipped;
   private @Nullable Reverted lastSkippedStep;
+  private final Map<Long, List<SplicedRange>> skippedRanges = new HashMap<>();
 
   /** By family, the last splice of the undone edit, until the undo reaches it. */
   private final Map<Long, Inverse.RevertSplice> nextSplices = new HashMap<>();
@@ -93,6 +94,7 @@ final class TextReverter {
       return;
     }
     lastSkippedStep = last;
+    skippedRanges.computeIfAbsent(family.id, _ -> new ArrayList<>()).add(range);
     List<Reverted> kept = new ArrayList<>(List.of(last));
     while (!reverted.isEmpty() && areAdjacent(reverted.getLast(), last)) {
       last = reverted.removeLast();
@@ -125,6 +127,7 @@ final class TextReverter {
     reverted.clear();
     lastSkipped = null;
     lastSkippedStep = null;
+    skippedRanges.clear();
   }
 
   /** An extension precedes the splice whose characters it marks, and so is never skipped. */
@@ -278,7 +281,7 @@ final class TextReverter {
     Surroundings earlier = new Surroundings(splice.before(), splice.after());
     Surroundings words = range.findSurroundings(edit.nodes);
     // After a skipped step, changed words may be the replacement of the text that was skipped.
-    return lastSkipped != null
+    return hasSkippedStepInParagraph(range)
         ? words.equals(earlier)
         : words.allowsReplacement(
             current.getCharacters(), splice.removed().getCharacters(), earlier);
@@ -316,6 +319,17 @@ final class TextReverter {
   /** Two replacements at one point overlap, so equal words beside them prove nothing. */
   private static boolean isReplacement(Inverse.RevertSplice splice) {
     return splice.removed().length() > 0 && splice.inserted().length() > 0;
+  }
+
+  private boolean hasSkippedStepInParagraph(SplicedRange range) {
+    long host = range.locateStart(edit.nodes).text().node();
+    return Stream.concat(
+            Stream.ofNullable(lastSkipped),
+            skippedRanges.getOrDefault(range.family().id, List.of()).stream())
+        .anyMatch(
+            skipped ->
+                skipped.locateStart(edit.nodes).text().node() == host
+                    || skipped.locateEnd(edit.nodes).text().node() == host);
   }
 
   private boolean adjoinsSkipped(SplicedRange range) {

@@ -1,6 +1,8 @@
 package keel.core.history;
 
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -10,12 +12,15 @@ import keel.core.Edit;
 import keel.core.Id;
 import keel.core.codec.EditDecoder;
 import keel.core.state.Entry;
+import keel.core.state.EntryKind;
+import keel.core.state.KeyRange;
 import keel.core.state.Node;
 import keel.core.state.NodeSource;
 import keel.core.state.StepSink;
 import keel.core.text.Words;
 import keel.core.tree.Joins;
 import keel.core.tree.NodeText;
+import keel.core.tree.TextSlice;
 import org.jspecify.annotations.Nullable;
 
 /** Replays the text that all authors of a text conflict had seen. Used by one thread. */
@@ -71,9 +76,9 @@ public final class ConflictBase {
     NodeSource nodes = replay.getNodes();
     MarkedText text = MarkedText.EMPTY;
     NodeText shown = NodeText.of(current, node);
-    for (Node member : shown.listMembers()) {
-      Node earlier = nodes.findNode(member.id);
-      if (earlier != null && !Joins.isJoined(nodes, earlier)) {
+    for (long host : listEarlierHosts(shown)) {
+      Node earlier = nodes.findNode(host);
+      if (earlier != null) {
         NodeText part = NodeText.of(nodes, earlier);
         text =
             (text.text().isEmpty() ? text : text.concat(BREAK))
@@ -85,6 +90,22 @@ public final class ConflictBase {
     }
     return new TokenList(new MarkedText(shown.getCharacters(), shown.getMarks(current.sites)))
         .findCounterpart(conflict.from(), conflict.to(), new TokenList(text));
+  }
+
+  /** A member that has been split off since had its text in an earlier member. */
+  private long[] listEarlierHosts(NodeText shown) {
+    NodeSource nodes = replay.getNodes();
+    LongSet hosts = new LongLinkedOpenHashSet();
+    for (TextSlice slice : shown.listSlices()) {
+      Node family = nodes.findNode(slice.family().id);
+      if (family != null && slice.length() > 0) {
+        int[] key = slice.getText().getKey(0);
+        hosts.add(
+            Joins.findHost(
+                nodes, KeyRange.findOwner(family, EntryKind.TEXT_BOUNDARY, key, nodes.sites)));
+      }
+    }
+    return hosts.toLongArray();
   }
 
   private boolean wasSeenByAll(Edit edit) {
