@@ -12,6 +12,7 @@ import keel.core.state.Run;
 import keel.core.state.Text;
 import keel.core.text.Confirmations;
 import keel.core.text.Patch;
+import keel.core.text.Sentences;
 import keel.core.text.TextRange;
 import keel.core.text.Words;
 import keel.core.tree.NodeText;
@@ -69,13 +70,18 @@ record EqualChanges(EditContext edit) {
                                         == PackedIds.getSiteIndex(each.id()))
                     && each.toRun().countSharedCharacters(own.toRun()) > 0)
         .findFirst()
-        .ifPresent(other -> insertSide(range.locateStart(edit.nodes), other.id(), own.id()));
+        .ifPresent(
+            other -> insertSide(range.locateStart(edit.nodes), other.id(), own.id(), removed));
   }
 
-  private void insertSide(TextLocation start, long author, long ownId) {
+  private void insertSide(TextLocation start, long author, long ownId, Text removed) {
     Revision text = start.text();
-    int from = Words.findStart(text, start.offset());
-    int to = Words.findEnd(text, start.offset());
+    int from = Sentences.findStart(text, start.offset());
+    int to = Sentences.findEnd(text, start.offset());
+    if (!Words.hasDigit(text.subSequence(from, to) + removed.getCharacters())) {
+      from = Words.findStart(text, start.offset());
+      to = Words.findEnd(text, start.offset());
+    }
     HiddenSide side =
         SideReader.of(NodeText.of(edit.nodes, edit.nodes.getNode(text.node())), edit.sites)
             .readSide(author, from, to);

@@ -18,8 +18,8 @@ import keel.core.tree.TextConflict.Span;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The <i>context</i> of a resolved conflict is the {@link Surroundings} of its range. The inverse
- * keeps it as further sides, so that an undo reopens each number with its former unit.
+ * The <i>context</i> of a resolved conflict is the {@link SentenceContext} of its range. The
+ * inverse keeps it as further sides, so that an undo reopens each number with its former unit.
  */
 record SideContexts(EditContext edit) {
   private static final String FLAG_TEXT = "\uffffc";
@@ -27,7 +27,7 @@ record SideContexts(EditContext edit) {
   /** The text before the range, the text after it, and the flag. */
   private static final int CONTEXT_SIDE_COUNT = 3;
 
-  /** Returns {@code entry} with the context of the open {@code item}, if they have a number. */
+  /** Returns {@code entry} with the context of the open {@code item}. */
   TextSides addContext(TextSides entry, Patch.Item<TextSides> item) {
     Node host = findHost(item);
     Span span = SideRanges.findSpan(edit, host, item);
@@ -35,15 +35,13 @@ record SideContexts(EditContext edit) {
       return entry;
     }
     SideReader reader = SideReader.of(NodeText.of(edit.nodes, host), edit.sites);
-    Surroundings words = Surroundings.of(reader.text(), span.from(), span.to());
+    SentenceContext words = SentenceContext.of(reader.text(), span.from(), span.to());
     long author = entry.sides().getFirst().author();
     List<HiddenSide> sides = new ArrayList<>(entry.sides());
     sides.add(reader.readSide(author, span.from() - words.before().length(), span.from()));
     sides.add(reader.readSide(author, span.to(), span.to() + words.after().length()));
     sides.add(new HiddenSide(author, FLAG_TEXT, List.of(), List.of()));
-    return sides.stream().anyMatch(side -> Words.hasDigit(side.text()))
-        ? entry.withSides(sides)
-        : entry;
+    return entry.withSides(sides);
   }
 
   static TextSides removeContext(TextSides entry) {
@@ -53,8 +51,8 @@ record SideContexts(EditContext edit) {
   }
 
   /**
-   * Returns {@code reopened} with the context of {@code recorded}; or null if its quantity is
-   * unchanged.
+   * Returns {@code reopened} with the context of {@code recorded}; or null if its sentence is
+   * unchanged or has no digit.
    */
   Patch.@Nullable Item<TextSides> extendSides(Patch.Item<TextSides> reopened, TextSides recorded) {
     if (!UndoRecords.hasFlag(recorded, FLAG_TEXT)) {
@@ -66,7 +64,7 @@ record SideContexts(EditContext edit) {
       return null;
     }
     Revision text = Revision.of(NodeText.of(edit.nodes, host));
-    Surroundings words = Surroundings.of(text, span.from(), span.to());
+    SentenceContext words = SentenceContext.of(text, span.from(), span.to());
     List<HiddenSide> sides = reopened.content().sides();
     String shown = text.subSequence(span.from(), span.to());
     if (sides.stream().allMatch(side -> side.text().equals(shown))) {
@@ -77,7 +75,9 @@ record SideContexts(EditContext edit) {
         selectChanged(sides, recorded.sides().get(start), words.before(), false);
     List<HiddenSide> suffix =
         selectChanged(sides, recorded.sides().get(start + 1), words.after(), true);
-    if (prefix.isEmpty() && suffix.isEmpty()) {
+    if ((prefix.isEmpty() && suffix.isEmpty())
+        || !(Words.hasDigit(words.before() + words.after())
+            || recorded.sides().stream().anyMatch(side -> Words.hasDigit(side.text())))) {
       return null;
     }
     List<HiddenSide> extended = new ArrayList<>();
@@ -98,12 +98,12 @@ record SideContexts(EditContext edit) {
   }
 
   /**
-   * Returns {@code context} if it continues one of {@code sides}, and {@code current} lacks one of
-   * its words.
+   * Returns {@code context} if it continues one of {@code sides}, and {@code current} has other
+   * words.
    */
   private static List<HiddenSide> selectChanged(
       List<HiddenSide> sides, HiddenSide context, String current, boolean isAfter) {
-    return !Words.split(current).containsAll(Words.split(context.text()))
+    return !Words.split(current).equals(Words.split(context.text()))
             && sides.stream().anyMatch(side -> Sentences.mayContinue(side.text(), isAfter))
         ? List.of(context)
         : List.of();

@@ -45,8 +45,8 @@ record SideExtender(List<Cell> cells, List<Hunk> hunks, Heads heads, SiteTable s
     }
     List<HiddenSide> sides = entry.sides();
     Branch viewer = Branch.ofHead(viewers.nextSetBit(0), 0);
-    int before = findSpace(family, entry.lower());
-    int after = findSpace(family, entry.upper());
+    int before = findSpace(family, entry.lower(), -1, viewer);
+    int after = findSpace(family, entry.upper(), 1, viewer);
     int start = findBound(before, -1, sides, viewer);
     int end = findBound(after, 1, sides, viewer);
     List<Cell> prefix = start == before ? List.of() : cells.subList(start + 1, before + 1);
@@ -87,18 +87,30 @@ record SideExtender(List<Cell> cells, List<Hunk> hunks, Heads heads, SiteTable s
             .toList());
   }
 
-  /** Returns the index of the single space {@code key}, or -1. */
-  private int findSpace(Node family, int[] key) {
-    for (int index = 0; index < cells.size(); index++) {
+  /**
+   * Returns the index of the nearest cell of {@code viewer} from the bound {@code key} on, in the
+   * direction {@code step}; or -1 unless that is a space.
+   */
+  private int findSpace(Node family, int[] key, int step, Branch viewer) {
+    for (int index = step > 0 ? 0 : cells.size() - 1;
+        0 <= index && index < cells.size();
+        index += step) {
       Cell cell = cells.get(index);
-      if (isSpace(index)
-          && cell.text.length() == 1
+      if (cell.text.length() > 0
+          && cell.isIn(viewer)
           && cell.range.family().id == family.id
-          && OrderKeys.compare(cell.getFirstKey(), key, sites) == 0) {
-        return index;
+          && step * OrderKeys.compare(step > 0 ? cell.getLastKey() : cell.getFirstKey(), key, sites)
+              >= 0) {
+        return isSpace(index) && cell.range.containsKey(key, sites) && !isElided(index - step)
+            ? index
+            : -1;
       }
     }
     return -1;
+  }
+
+  private boolean isElided(int index) {
+    return 0 <= index && index < cells.size() && cells.get(index).kind == Cell.Kind.ELIDED;
   }
 
   /**
@@ -108,8 +120,8 @@ record SideExtender(List<Cell> cells, List<Hunk> hunks, Heads heads, SiteTable s
    */
   private int findBound(int space, int step, List<HiddenSide> sides, Branch viewer) {
     if (space < 0
-        || !cells.get(space).isIn(viewer)
-        || sides.stream().noneMatch(side -> Sentences.mayContinue(side.text(), step > 0))) {
+        || !(isInNewConflict(space)
+            || sides.stream().anyMatch(side -> Sentences.mayContinue(side.text(), step > 0)))) {
       return space;
     }
     List<Branch> branches =
@@ -120,6 +132,13 @@ record SideExtender(List<Cell> cells, List<Hunk> hunks, Heads heads, SiteTable s
             .allMatch(cell -> cell.text.length() > 0 && cell.range.equals(cells.get(space).range))
         ? bound
         : space;
+  }
+
+  /** A side within a longer conflict would be listed between another author's words. */
+  private boolean isInNewConflict(int index) {
+    return hunks.stream()
+        .anyMatch(
+            hunk -> hunk.from() <= index && index < hunk.to() && !hunk.listHiddenSides().isEmpty());
   }
 
   /** Words that are only added beside a side stay outside its range. */

@@ -55,6 +55,7 @@ class LeanDifferentialTest {
             "uncontended joined text",
             "block with one author",
             "divisible block",
+            "disputed sentence with a digit",
             "indivisible block")) {
       assertThat(counts.getOrDefault("histories with " + situation, 0))
           .as("histories with %s", situation)
