@@ -28,7 +28,7 @@ An independent tester of merges (a model) found sides such as "61 lbf" under loa
 | An undo inside a side, or the redo of a unit, ignored the rest of the quantity. | The first is skipped, and the second extends the side. |
 | A merge showed the base of a withdrawn unit beside a colleague's new number, with no conflict. | It lists the base instead. |
 
-## Open
+## Open until [the sentence rule](sentence-rule.md)
 
 - A listed side still pairs a number with another unit in about 1 of 1,500 `quantities` histories (`sideOfAThirdAuthorKeepsItsUnit`). Reading the unit from the head that has seen the
   fewest changes passed none of the seeds. Extending sides at every step of an undo put fragments into sides, in 5 of 15,000 `traced_words` histories.

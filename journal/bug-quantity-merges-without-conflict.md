@@ -16,4 +16,4 @@
 - **Tests.** `QuantityMergeTest.partsOfOneNumberAreNeverCombined` and `insertionsIntoOneQuantityConflict`.
 - **Cost.** Changes of the two ends of a range, or of a value and its tolerance, conflict.
 - **Failed attempt.** One conflict across "to", "x" or a unit contradicts the proved rule, in which an unchanged word with a letter separates
-  two changes. `LeanDifferentialTest` showed that, so `HunkFinder` stops at such a word. The `…AroundAWordIsNeverCombined` tests are expected to fail.
+  two changes. `LeanDifferentialTest` showed that, so `HunkFinder` stops at such a word. The `…AroundAWordIsNeverCombined` tests failed until [the sentence rule](sentence-rule.md) replaced these patterns.

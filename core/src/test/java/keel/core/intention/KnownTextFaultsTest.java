@@ -279,6 +279,21 @@ class KnownTextFaultsTest {
     assertHistoriesPass(WorkloadType.HOT_PARAGRAPH, 16000830, 16003022);
   }
 
+  @Test
+  @ExpectedToFail(value = "journal/sentence-rule.md", withExceptions = AssertionError.class)
+  void sideOfADeletedWordReplacesNoOtherWord() {
+    assertThat(
+            IntentionChecker.checkHistories(WorkloadType.SENTENCES, ClockMode.OFFLINE, 40012212, 1)
+                .failures())
+        .isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/sentence-rule.md", withExceptions = AssertionError.class)
+  void liveInsertionsAroundAWordOfANewSentenceConflict() {
+    assertHistoriesPass(WorkloadType.SENTENCES, 40007476);
+  }
+
   private static void assertHistoriesPass(WorkloadType type, long... seeds) {
     for (long seed : seeds) {
       assertThat(IntentionChecker.checkHistories(type, seed, 1).failures()).isEmpty();
