@@ -74,6 +74,9 @@ or the deletion of a first row or column against an insert after it.
 - Removing `keel-covers` too failed: if a cell that has become single is deleted, no visible entry is left to examine.
 - The first version listed correct tables, because the row of a span's first entry has no pin and was not read.
 - The undo of a column's deletion divided a cell around a row that had already interrupted it (`tables` 71021856). The deletion now pins that row.
+- New seeds, from 71000000, then had 11 violations of the rule in 50,000 `spans` histories. Most were a resize of the source that its copy missed. The others were the resize of a
+  copy that an undo deleted, a span from above the rows that were read, and a column that only one part of a divided cell covered. All are listed now.
+- A resize at first deleted every omitted copy, also one with a listed value (`spans` 72012003, the only violation in 30,000 further histories of each workload, with offline clocks).
 - The rule is coarse: any conflict other than one of text excuses a history.
 
 **Cost.** Only copies, and cells whose rows or columns a command has changed, are examined. Each reads the attributes of 64 rows in both directions, and
@@ -85,5 +88,6 @@ A cell that only earlier releases have changed is examined only if it is a copy.
 
 - **A copy retains a concurrently deleted column.** Omitting it would leave a visible value outside the grid, which the checker forbids. Deleting the column again closes it.
 - **A second deleter's outdated copy** [stays in the tree](bug-undone-cell-value-stays-in-tree.md) until its conflict is dismissed.
+  That is also the one violation left in 50,000 histories of each workload from seed 71000000 (`spans` 71035547): the checker accepts an omitted copy only if typing has replaced its value everywhere.
 - **A count that 0.2.0 has lowered** [can cover a row too many](bug-upgrade-drops-span-change.md). The grid cannot tell, but a conflict may read the deleted row's markers (`FormatTwoResize`).
   A deletion by 0.3.0 has not recorded that row, and is not listed.

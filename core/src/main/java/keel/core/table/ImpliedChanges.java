@@ -49,11 +49,15 @@ public final class ImpliedChanges {
       return List.of();
     }
     EntryCopies rules = new EntryCopies(document, TableSource.findTable(document, group));
+    boolean isResize =
+        operation instanceof Operation.SetAttribute set && set.name().startsWith(SpanIds.COLUMNS);
     // JSON Lines would keep the former value of a copy that only the grid omits.
     return Stream.concat(
             listCopiesInRow(rules, entry, document.getNode(row)).stream(),
             listCopiesBelow(rules, entry, document.getNode(row), group).stream())
         .filter(copy -> !copy.id().equals(entryId))
+        // A resize chooses no value, so it closes no conflict.
+        .filter(copy -> !isResize || rules.hashContent(copy).equals(rules.hashContent(entry)))
         .<Operation>map(copy -> new Operation.Delete(copy.id()))
         .toList();
   }

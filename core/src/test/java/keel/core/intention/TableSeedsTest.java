@@ -48,6 +48,11 @@ class TableSeedsTest {
     assertNoViolation(WorkloadType.SPANS, 71045532);
   }
 
+  @Test
+  void resizeDeletesNoListedCopy() {
+    assertNoViolation(WorkloadType.SPANS, 72012003);
+  }
+
   /** See journal/bug-undone-cell-value-stays-in-tree.md. */
   @Test
   @ExpectedToFail(
