@@ -7,6 +7,7 @@ import keel.core.state.Node;
 import keel.core.state.OrderKeys;
 import keel.core.state.Run;
 import keel.core.state.SiteTable;
+import keel.core.state.Text;
 import keel.core.state.Text.Piece;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +52,7 @@ final class TextIntegrator {
       if (run.hasCopy(copy)) {
         reportCharacters(false, family, piece, copy);
         if (run.copies().length == 1) {
-          family.text = family.text.replace(piece.index(), run.length(), null, "");
+          removePiece(family, piece);
         } else {
           LongArrayList copies = new LongArrayList(run.copies());
           copies.rem(copy);
@@ -59,6 +60,26 @@ final class TextIntegrator {
         }
       }
     }
+  }
+
+  /**
+   * Only a faulty peer removes half of a surrogate pair. UTF-8 stores the other half as "?", so the
+   * text in memory gets that too. See journal/bug-malformed-edit-cuts-surrogate-pair.md.
+   */
+  private static void removePiece(Node family, Piece piece) {
+    int index = piece.index();
+    Text text = family.text.replace(index, piece.run().length(), null, "");
+    if (index > 0 && Character.isHighSurrogate(text.charAt(index - 1))) {
+      text = replaceSurrogate(text, index - 1);
+    }
+    if (index < text.length() && Character.isLowSurrogate(text.charAt(index))) {
+      text = replaceSurrogate(text, index);
+    }
+    family.text = text;
+  }
+
+  private static Text replaceSurrogate(Text text, int index) {
+    return text.replace(index, 1, text.slice(index, index + 1).getRuns()[0], "?");
   }
 
   private void insertRun(Node family, Piece piece, String characters, long copy) {

@@ -98,11 +98,7 @@ public sealed interface Inverse {
   /** Reverts the insertion or the removal of a dismissal, or of the hidden side of a conflict. */
   record RevertEntry(long node, Entry entry, boolean wasInserted) implements Inverse {}
 
-  /**
-   * Applies {@code steps}, which revert what an undo did to a hidden side. The inverses of that are
-   * {@code splices}, so the next undo decides anew. Both are empty before a splice that started
-   * from the base of a hidden side, and whose undo must therefore not show that side.
-   */
+  /** What an undo of format 3 did to a hidden side. It is only read, and its redo is skipped. */
   record RevertSideChange(long node, List<Inverse> steps, List<Inverse> splices)
       implements Inverse {}
 

@@ -9,8 +9,8 @@ import keel.core.state.Entry;
 import keel.core.state.SiteTable;
 
 /**
- * Finds the {@link MarkChange mark changes} whose number, or the word beside it, the merged text
- * shows differently. Each becomes a hidden side; the shown characters do not depend on marks.
+ * Finds the {@link MarkChange mark changes} whose sentence the merged text shows differently. Each
+ * becomes a hidden side; the shown characters do not depend on marks.
  */
 record MarkConflicts(List<Cell> cells, Heads heads, SiteTable sites) {
   /** The cells of a number in {@code branch}, and those with its neighbours that are not shown. */
@@ -79,8 +79,8 @@ record MarkConflicts(List<Cell> cells, Heads heads, SiteTable sites) {
   }
 
   /**
-   * Prefers those whose number is shown with both of its neighbours, and then with its unit. A
-   * number that no branch has is their base, which has no change of {@code mark}.
+   * Prefers those whose number is shown with its sentence, and then with the rest of it. A number
+   * that no branch has is their base, which has no change of {@code mark}.
    */
   private List<Branch> listShownBranches(DisputedMark mark, List<Version> versions) {
     return Stream.<Predicate<Version>>of(
@@ -130,25 +130,17 @@ record MarkConflicts(List<Cell> cells, Heads heads, SiteTable sites) {
         new Hunk(from, to, List.of(winner, version.branch), true, List.of(), List.of(), changes));
   }
 
-  /** Includes the next word in the direction {@code step} if its sentence shows another one. */
+  /** Returns the index of the first sentence boundary that is shown and that {@code author} has. */
   private int findRangeBound(int start, int step, Branch author) {
-    int wordBound = findWordBound(start, step, author);
-    if (!isSpace(wordBound)) {
-      return wordBound;
+    SentenceBoundaries boundaries = new SentenceBoundaries(cells, List.of(author));
+    int index = findWordBound(start, step, author);
+    while (0 <= index
+        && index < cells.size()
+        && !cells.get(index).isStoredBreak()
+        && !boundaries.isBoundary(index)) {
+      index = findWordBound(index + step, step, author);
     }
-    int bound = findWordBound(wordBound + step, step, author);
-    List<Cell> block = cells.subList(Math.min(wordBound, bound) + 1, Math.max(wordBound, bound));
-    String ownWord = getEdgeWord(Cell.renderView(block, author), step);
-    String leftWord = step < 0 ? ownWord : Cell.renderView(cells.subList(start, wordBound), author);
-    return ownWord.equals(getEdgeWord(Cell.renderShown(block), step))
-            || Sentences.endsWithStop(leftWord)
-        ? wordBound
-        : bound;
-  }
-
-  private static String getEdgeWord(String text, int step) {
-    List<String> words = Words.split(text);
-    return words.isEmpty() ? "" : step < 0 ? words.getLast() : words.getFirst();
+    return index;
   }
 
   /** Returns the index of the first separator that is shown and that {@code author} has. */
@@ -161,10 +153,6 @@ record MarkConflicts(List<Cell> cells, Heads heads, SiteTable sites) {
       }
     }
     return index;
-  }
-
-  private boolean isSpace(int index) {
-    return 0 <= index && index < cells.size() && cells.get(index).kind == Cell.Kind.SPACE;
   }
 
   private boolean isShown(int from, int to, Branch branch) {

@@ -13,7 +13,9 @@ import keel.core.state.Entry.MarkTombstone;
 import keel.core.state.Entry.Markup;
 import keel.core.state.EntryKind;
 import keel.core.state.Node;
+import keel.core.state.OrderKeys;
 import keel.core.state.PackedIds;
+import keel.core.state.Run;
 import keel.core.state.SiteTable;
 
 /**
@@ -147,7 +149,13 @@ public record ResizedMark(Node family, Markup extent, Heads heads, SiteTable sit
     Optional<Markup> base =
         firstUnseenBySite.values().stream().reduce((a, b) -> Markups.intersectRanges(a, b, sites));
     Markup limit = uniteRanges(Stream.concat(Stream.of(extent), stored.stream())).orElseThrow();
-    return uniteRanges(Stream.concat(base.stream(), lastSeenBySite.values().stream()))
+    // A site's next resize gives the record of its former range a new id.
+    Stream<Markup> renewed =
+        firstUnseenBySite.values().stream()
+            .filter(range -> isTypedIn(range.first(), branch) && isTypedIn(range.last(), branch));
+    return uniteRanges(
+            Stream.of(base.stream(), lastSeenBySite.values().stream(), renewed)
+                .flatMap(ranges -> ranges))
         .map(range -> Markups.intersectRanges(range, limit, sites))
         .filter(range -> Markups.shareRange(range, range, sites) && !isRemovedIn(range, branch));
   }
@@ -209,6 +217,11 @@ public record ResizedMark(Node family, Markup extent, Heads heads, SiteTable sit
 
   private Optional<Markup> uniteRanges(Stream<Markup> ranges) {
     return ranges.reduce((first, second) -> Markups.uniteRanges(first, second, sites));
+  }
+
+  private boolean isTypedIn(int[] key, Branch branch) {
+    return OrderKeys.getSiteIndex(key) == SiteTable.INITIAL_SITE
+        || isSeenBy(Run.getNewestId(key, 1), branch);
   }
 
   private boolean isSeenBy(long id, Branch branch) {

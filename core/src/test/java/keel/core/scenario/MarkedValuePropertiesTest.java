@@ -22,7 +22,7 @@ class MarkedValuePropertiesTest {
   private static final int STEP_COUNT = 12;
 
   /** See journal/bug-conflict-fragments-marked-value.md. */
-  private static final List<Integer> FAILING_SEEDS = List.of(3065, 4900);
+  private static final List<Integer> FAILING_SEEDS = List.of(4900);
 
   @Test
   void allDigitsStayInOneQuantity() {

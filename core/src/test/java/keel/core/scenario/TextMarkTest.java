@@ -296,6 +296,45 @@ class TextMarkTest {
     assertThat(first.describeConflicts()).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"Keep, Never keep", "inlet, outlet"})
+  void exponentConflictsWithAnyChangeOfItsSentence(String word, String replacement) {
+    String sentence = "Keep the gauge pressure at 106 Pa for all of the test at the inlet.";
+    createPeers("Open it. " + sentence + " Close it.", "");
+    first.addMark("t", "6", "sup");
+    second.replaceText("t", word, replacement);
+    assertThat(mergeText()).contains(sentence.replace(word, replacement));
+    first.apply(new Operation.Resolve(first.document.listConflicts().getFirst().id(), 1));
+    assertThat(mergeText()).isEqualTo("Open it. " + sentence.replace("6", "^6") + " Close it.");
+    assertThat(first.describeConflicts()).isEmpty();
+  }
+
+  @Test
+  void exponentMergesWithAChangeOfAnotherSentence() {
+    createPeers("Limit it to 106 Pa. Close the inlet.", "");
+    first.addMark("t", "6", "sup");
+    second.replaceText("t", "Close", "Open");
+    assertThat(mergeText()).isEqualTo("Limit it to 10^6 Pa. Open the inlet.");
+    assertThat(first.describeConflicts()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"11, ' and boots', -6, 10", "5, 'thick ', 0, 12"})
+  void undoOfAMarkThatOthersExtendedUnmarksItsWholeRange(
+      int offset, String insert, int from, int to) {
+    createPeers("Wear gloves", "");
+    Id mark = first.addMark("t", "gloves", "bold");
+    Peer.synchronize(peers);
+    List<Mark> extension = List.of(new Mark(from, to, "bold", Map.of()));
+    second.apply(
+        new Operation.Splice(second.getId("t"), offset, 0, insert, null, null, null, extension));
+    Peer.synchronize(peers);
+    Id undo = first.undoEdit(mark);
+    assertThat(first.describeMarks("t")).containsExactly("bold:" + insert);
+    first.undoEdit(undo);
+    assertThat(first.describeMarks("t")).isEqualTo(second.describeMarks("t"));
+  }
+
   @Test
   void undoOfAHiddenMarkIsSkipped() {
     createPeers("Limit 106 Pa", "");

@@ -76,10 +76,6 @@ class EditFuzzTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "a remote removal of half a surrogate pair is accepted, and UTF-8 cannot store the rest",
-      withExceptions = AssertionError.class)
   void mutatedRemovalOfASurrogatePairIsRefusedOrStoredUnchanged() {
     Document author = openDocument(MemoryNodeStore.EMPTY, 1);
     Operation insert =
