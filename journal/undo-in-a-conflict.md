@@ -1,0 +1,49 @@
+# An undo inside a text conflict is skipped
+
+## Problem
+
+An undo had merge rules of its own. Undoing the shown side promoted a hidden one, undoing a hidden side withdrew it, and a merge reverted a promotion that
+raced with a withdrawal. Each side carried a hash of its base for that. [Six regressions](bug-undo-hides-colleague-value.md) later, an undone word could still
+return, and an edit with its undo changed a merge (`traced_words` 125266 and 9030390).
+
+## Decision
+
+A step of an undo or revert is skipped, and reported, if it touches an open conflict of which the undone edit is a part (`UndoDisputes`). The edit is a part if the
+winner or a side's author is an id of that edit, or a later one of its site. Nothing new is stored. `SideReverter` (411 lines) and the computation of bases are gone.
+
+| Option | Result |
+| --- | --- |
+| Skip every undo in a disputed range | Not built: Ctrl+Z of a typo in a disputed sentence would fail, and so would the checker's rule for an immediate undo. |
+| Record the sides that each edit saw | Not built: the inverse of each key would grow with the sides. |
+| Skip if the edit is a part of the conflict | Chosen. 33 of 1,514 test cases failed at first, most because they asserted a promotion or a withdrawal. |
+| Count the sides that the edit itself opened | Wrong: the immediate undo of a choice was skipped (`traced_characters` 8124005). |
+| Also skip the undo of a deletion that another author made too, and delete half of `EqualChanges` | Reverted: when both undo, neither gets the word back. It lists a conflict, which is right. |
+| Delete `ConcurrentSplices` | Not done: it applies only if every edit of the conflict is reverted, so its result is known. |
+
+The marks and sides of a skipped splice are now left alone from the start, where they were removed and restored, which reversed their nesting. Looking ahead past a
+split was wrong (`UndoPropertiesTest`, seed 499), so only steps of marks and sides may lie between.
+
+## Costs
+
+- An author who undoes their side must choose the other one instead.
+- A skipped undo stores the merge, so a later offline undo of the other side no longer dissolves the conflict.
+- Concurrent undos of both sides, made on 0.3.0 and merged later, list the base as a side, where 0.3.0 showed it. The redo of such an undo is skipped. Neither has a test.
+
+## Marks
+
+- **An exponent conflicts with any change of its sentence.** It conflicted only with its number and the adjacent word, so "Never keep … 10⁶" was shown, which nobody wrote.
+  Stale requests on one peer (`StaleMarks`, `UnseenMarks`) have their own ranges.
+- **An undone mark that others had extended kept its last letter.** The cut recorded no erasure, so `markRestoredEnds` extended the rest again.
+- **A merge cut a mark** (`MarkedValuePropertiesTest`, seed 3065). A site's next resize gives its former record a new id, so a version that had seen the old id lost that range.
+  A version now has a site's first unseen range if it has seen the characters at both ends.
+
+## What stays
+
+| Fault | Why |
+| --- | --- |
+| Sides grow without bound (`ContendedTextTest`) | Every side stays listed, so it only delays. Putting all sides into one entry would pass that test and save no bytes. Keeping only ids needs the text from history, which a peer may lack; that is not built. |
+| A side has `[…]` (`TextPruningTest`) | It is listed as a conflict. Filling it from history is not built. |
+| A choice across paragraphs types characters again, which can then show twice (`retypedSideDoublesNoWord`) | Both copies lie in a listed conflict. |
+| A splice without `marks` combines with a later exponent (`TextMarkTest`) | A revision is a hash of characters, so the requests of a client that saw the exponent and of one that did not are equal. Marks in the revision would tell them apart; that is not built. |
+| A fragment after three edits of 0.1.0 (`FormatOneEditsTest`) | It is listed as a conflict. Those edits kept no removed characters, and [a gap in their place](bug-upgrade-edit-forgets-word-changes.md) fused other words. |
+| A lost exponent after two edits of 0.2.0 (`FormatTwoEditsTest`) | It is listed as a conflict, but the side lacks the mark. [Only the history has it](bug-upgrade-undo-removes-exponent.md), and a merge must not depend on history. |
