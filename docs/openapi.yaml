@@ -1075,7 +1075,7 @@ components:
       properties:
         edit: { type: string }
         created: { type: array, items: { type: string } }
-        skipped: { type: array, description: "For an undo, the nodes that it left alone because they have changed since", items: { type: string } }
+        skipped: { type: array, description: "For an undo, the nodes that it left alone because they have changed since, or the edit is part of their open text conflict", items: { type: string } }
     ReleaseRequest:
       type: object
       required: [name]

@@ -7,4 +7,5 @@
   But it refused a valid one, which was then written on purpose with that release: [its merge](bug-divided-surrogate-pair.md) stores "??" for a pair while a colleague's undo restores the pair.
   An author who sees "??" deletes one or both, and a replay in another order has the pair there. The same edit is thus valid or malformed, and refusing it
   would make that manual's history unreadable. The check was dropped.
-- **Test.** `EditFuzzTest.mutatedRemovalOfASurrogatePairIsRefusedOrStoredUnchanged`, expected to fail.
+- **Fix.** The remaining half becomes "?" in memory too, so one version has one state. Removing both halves instead would make that history of 0.2.0 depend on its order.
+- **Test.** `EditFuzzTest.mutatedRemovalOfASurrogatePairIsRefusedOrStoredUnchanged`.

@@ -47,3 +47,8 @@ split was wrong (`UndoPropertiesTest`, seed 499), so only steps of marks and sid
 | A splice without `marks` combines with a later exponent (`TextMarkTest`) | A revision is a hash of characters, so the requests of a client that saw the exponent and of one that did not are equal. Marks in the revision would tell them apart; that is not built. |
 | A fragment after three edits of 0.1.0 (`FormatOneEditsTest`) | It is listed as a conflict. Those edits kept no removed characters, and [a gap in their place](bug-upgrade-edit-forgets-word-changes.md) fused other words. |
 | A lost exponent after two edits of 0.2.0 (`FormatTwoEditsTest`) | It is listed as a conflict, but the side lacks the mark. [Only the history has it](bug-upgrade-undo-removes-exponent.md), and a merge must not depend on history. |
+
+## Checker
+
+3,000 histories from seed 30,000,000 of eight text workloads, with each clock, had two violations for each clock, all in `traced_characters`. In seed 30001121, backspaces fused two words,
+and the next key, a first digit, extended a side over that fusion. A digit at its typist's own erasure inside a word now extends no side.
