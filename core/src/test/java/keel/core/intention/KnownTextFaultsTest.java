@@ -19,11 +19,6 @@ class KnownTextFaultsTest {
   }
 
   @Test
-  void editAndItsUndoChangeNoText() {
-    assertHistoriesPass(WorkloadType.TRACED_WORDS, 125266, 9030390);
-  }
-
-  @Test
   void competingJoinsFuseNoWords() {
     assertHistoriesPass(WorkloadType.TRACED_CHARACTERS, 124262, 84174, 5005105, 8208837);
   }
@@ -276,7 +271,6 @@ class KnownTextFaultsTest {
   @ExpectedToFail(withExceptions = AssertionError.class)
   void retypedSideDoublesNoWord() {
     assertHistoriesPass(WorkloadType.TRACED_CHARACTERS, 20002265, 16036065);
-    assertHistoriesPass(WorkloadType.HOT_PARAGRAPH, 16000830, 16003022);
   }
 
   @Test

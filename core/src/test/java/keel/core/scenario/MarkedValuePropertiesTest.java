@@ -33,8 +33,7 @@ class MarkedValuePropertiesTest {
 
   @Test
   @ExpectedToFail(
-      value =
-          "a merge after a choice can cut or double a mark, and a skipped redo can reverse the nesting",
+      value = "a first key after concurrent choices continues a hidden version, and doubles a mark",
       withExceptions = AssertionError.class)
   void allDigitsStayInOneQuantityInRareSchedules() {
     FAILING_SEEDS.forEach(MarkedValuePropertiesTest::checkSeed);
