@@ -47,8 +47,8 @@ record SideExtender(List<Cell> cells, List<Hunk> hunks, Heads heads, SiteTable s
     Branch viewer = Branch.ofHead(viewers.nextSetBit(0), 0);
     int before = findSpace(family, entry.lower(), -1, viewer);
     int after = findSpace(family, entry.upper(), 1, viewer);
-    int start = findBound(before, -1, sides, viewer);
-    int end = findBound(after, 1, sides, viewer);
+    int start = findBound(before, -1, sides);
+    int end = findBound(after, 1, sides);
     List<Cell> prefix = start == before ? List.of() : cells.subList(start + 1, before + 1);
     List<Cell> suffix = end == after ? List.of() : cells.subList(after, end);
     if (!(isChanged(prefix, viewer) || isChanged(suffix, viewer))
@@ -118,7 +118,7 @@ record SideExtender(List<Cell> cells, List<Hunk> hunks, Heads heads, SiteTable s
    * index {@code space}; or {@code space} if they end it, or the rest is unknown or has a paragraph
    * break.
    */
-  private int findBound(int space, int step, List<HiddenSide> sides, Branch viewer) {
+  private int findBound(int space, int step, List<HiddenSide> sides) {
     if (space < 0
         || !(isInNewConflict(space)
             || sides.stream().anyMatch(side -> Sentences.mayContinue(side.text(), step > 0)))) {
