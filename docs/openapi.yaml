@@ -894,7 +894,7 @@ components:
     Event:
       description: The executed form of one edit, or a reset, after which the client reads the tree again.
       oneOf: [{ $ref: "#/components/schemas/EditEvent" }, { $ref: "#/components/schemas/ResetEvent" }]
-    VersionChange: { enum: [created, label, text, attributes, marks, moved, deleted, restored, split, joined] }
+    VersionChange: { enum: [created, label, text, attributes, marks, moved, deleted, restored] }
     RevertField: { enum: [label, text, attributes, location] }
     InsertOperation:
       type: object
@@ -1361,6 +1361,7 @@ components:
         edit: { type: string }
         author: { type: string }
         timeMillis: { type: integer }
+        textSource: { enum: [split, joined], description: Present if the edit brought text from another node }
         otherNode: { type: string, description: "The node whose version this is, if the text has since been split off it or joined from it" }
         changes: { type: array, items: { $ref: "#/components/schemas/VersionChange" } }
         label: { type: string }

@@ -289,6 +289,7 @@ export interface MemoryItem extends EditOrigin {
 export interface HistoryItem extends EditOrigin {
   /** The node whose version this is, if the text has since been split off or joined. */
   otherNode?: NodeId;
+  textSource?: "split" | "joined";
   edit: string;
   changes: string[];
   label: string;

@@ -28,8 +28,10 @@ const DEEDS = new Map([
 
 /** Keeps the end of each run of typing, and the text before each deletion. Newest first. */
 function mergeTyping(items: HistoryItem[]): HistoryItem[] {
-  const isTyping = ({ changes }: HistoryItem) =>
-    changes.includes("text") && changes.every((change) => change === "text" || change === "marks");
+  const isTyping = ({ changes, textSource }: HistoryItem) =>
+    !textSource &&
+    changes.includes("text") &&
+    changes.every((change) => change === "text" || change === "marks");
   return items.filter((item, index) => {
     const newer = items[index - 1];
     const older = items[index + 1];
@@ -56,9 +58,9 @@ function isExtension(text: string, longer: string): boolean {
   return longer.length >= text.length && longer.endsWith(text.slice(prefixLength));
 }
 
-function describeChanges({ changes }: HistoryItem): string {
-  const mainChange = ["split", "joined", "created"].find((change) => changes.includes(change));
-  const shown = mainChange ? [mainChange] : changes;
+function describeChanges({ changes, textSource }: HistoryItem): string {
+  if (textSource) return DEEDS.get(textSource)!;
+  const shown = changes.includes("created") ? ["created"] : changes;
   return new Intl.ListFormat("en-GB").format(shown.map((change) => DEEDS.get(change) ?? change));
 }
 

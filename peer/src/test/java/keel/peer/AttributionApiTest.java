@@ -39,7 +39,7 @@ class AttributionApiTest {
 
     assertThat(readHistory(splitText(part, 5)))
         .containsExactly(
-            "Kari [created, split] Use 95",
+            "Kari [created]split Use 95",
             "Ben [text] Fit. Use 95 in " + part,
             " [created] Go. Fit. Use 45 in " + node);
   }
@@ -56,7 +56,7 @@ class AttributionApiTest {
 
     assertThat(readHistory(ids.get(1)))
         .containsExactly(
-            "Kari [text, joined] Fit. Use 95",
+            "Kari [text]joined Fit. Use 95",
             "Ben [text] Use 95 in " + ids.get(2),
             " [created] Use 45 in " + ids.get(2),
             " [created] Fit. ");
@@ -123,6 +123,7 @@ class AttributionApiTest {
           item.get("author").asText()
               + " "
               + listStrings(item.get("changes"))
+              + item.path("textSource").asText()
               + " "
               + item.get("text").asText()
               + (item.has("otherNode") ? " in " + item.get("otherNode").asText() : ""));

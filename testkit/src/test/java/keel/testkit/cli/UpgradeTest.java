@@ -244,7 +244,10 @@ class UpgradeTest {
     }
   }
 
-  /** The release listed no version for a label or attribute that arrived after a later one. */
+  /**
+   * The release listed no version for a label or attribute that arrived after a later one, and none
+   * of another node.
+   */
   private static JsonNode omitHiddenValues(JsonNode history, JsonNode versions) {
     List<JsonNode> listed = new ArrayList<>();
     for (int index = 0; index < versions.size(); index++) {
@@ -256,7 +259,8 @@ class UpgradeTest {
                   .allMatch(change -> change.asText().matches("label|attributes"))
               && version.get("timeMillis").asLong()
                   < versions.path(index + 1).path("timeMillis").asLong();
-      if (!isHidden || history.findValues("edit").contains(version.get("edit"))) {
+      if (!version.has("otherNode")
+          && (!isHidden || history.findValues("edit").contains(version.get("edit")))) {
         listed.add(version);
       }
     }

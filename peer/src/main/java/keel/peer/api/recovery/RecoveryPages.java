@@ -3,8 +3,10 @@ package keel.peer.api.recovery;
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import keel.core.Edit;
@@ -169,7 +171,14 @@ public record RecoveryPages(DocumentSnapshot snapshot, StoredEdits edits) {
       json.writeStringField("otherNode", item.otherNode().toString());
     }
     writeEdit(json, version.edit(), version.author(), version.wallClockMillis());
-    writeStrings(json, "changes", version.changes().stream().map(Json::getPublicName).toList());
+    Set<NodeVersion.Change> changes = EnumSet.copyOf(version.changes());
+    // Clients of earlier releases know every value of "changes".
+    for (NodeVersion.Change source : List.of(NodeVersion.Change.SPLIT, NodeVersion.Change.JOINED)) {
+      if (changes.remove(source)) {
+        json.writeStringField("textSource", Json.getPublicName(source));
+      }
+    }
+    writeStrings(json, "changes", changes.stream().map(Json::getPublicName).toList());
     json.writeStringField("label", version.label());
     json.writeStringField("text", version.text());
     json.writeObjectFieldStart("attributes");
