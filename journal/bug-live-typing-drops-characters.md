@@ -16,5 +16,5 @@
 - **Third typist.** `live_typing` 6007618 divided a sentence, because a third typist's key stored the conflict of two unfinished words. A key in a burst now stores no
   conflict. That took the conflicts of 10,000 histories only from 69 to 63. A first key still stored it. That key now extends the version of the head whose text
   its page shows (`RevisionCache.findShownHead`), which took the conflicts of 6,000 histories from 49 to none. The workload no longer accepts any.
-- **Open.** If that page is outdated, and shows a merge that no head has, the first key still stores the conflict (`live_typing` 10014456, one of 15,000 histories, with four typists).
+- **Later [fixed](two-typists.md).** If that page is outdated, and shows a merge that no head has, the first key still stores the conflict (`live_typing` 10014456, one of 15,000 histories, with four typists).
   The sentences are then divided between its sides.

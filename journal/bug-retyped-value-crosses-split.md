@@ -9,4 +9,6 @@
 - **Test:** `DelayedTypingTest` and `retyped-values.spec.ts`.
 - **Failed attempt:** Following the removed text to either side of the break cut a word ("7" and "5") where Backspace had passed the break.
 - **Regression:** An independent tester of the fix (a model) got "300 250" where the deletion had become a hidden side. The peer now checks that the text is gone.
-- **Limit:** The peer forgets its cursors when it restarts, so the erasure and the first key must reach one run of it.
+- **Restart:** The peer forgets its cursors when it restarts. For a key against an outdated revision, it now takes the caret from its device's last tombstone there.
+- **Limit:** If the page's text equals the first part, as when the value ended the paragraph, the request equals that of a key typed there on purpose.
+  It would have to name the erasure. That field was not built.

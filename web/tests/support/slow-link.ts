@@ -10,6 +10,7 @@ export class SlowLink {
   target = "";
   /** The limit for each connection and direction. */
   bytesPerSecond = Infinity;
+  private resumed = Promise.resolve();
   private readonly sockets = new Set<Socket>();
   private readonly server = createServer((client) => {
     if (!this.target) return void client.destroy();
@@ -24,6 +25,13 @@ export class SlowLink {
     return `127.0.0.1:${(this.server.address() as AddressInfo).port}`;
   }
 
+  /** Relays no bytes until the returned function is called. */
+  pauseDelivery(): () => void {
+    let resumeDelivery!: () => void;
+    this.resumed = new Promise((resolve) => (resumeDelivery = resolve));
+    return resumeDelivery;
+  }
+
   close(): void {
     this.server.close();
     for (const socket of this.sockets) socket.destroy();
@@ -33,6 +41,7 @@ export class SlowLink {
     this.sockets.add(source);
     try {
       for await (const chunk of source as AsyncIterable<Buffer>) {
+        await this.resumed;
         for (let offset = 0; offset < chunk.length; offset += SLICE_BYTES) {
           const slice = chunk.subarray(offset, offset + SLICE_BYTES);
           destination.write(slice);

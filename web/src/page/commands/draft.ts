@@ -30,6 +30,7 @@ import {
   computeOwnVersion,
   continueRun,
   findContestedOrigin,
+  findHiddenRemoval,
   findHiddenVersion,
   isAtPosition,
   resumeRun,
@@ -92,6 +93,19 @@ export class Draft {
 
   get isCollapsed(): boolean {
     return isSameField(this.from, this.to) && this.from.offset === this.to.offset;
+  }
+
+  /** Whether nothing follows the caret but what colleagues have just appended behind it. */
+  get isAtTextEnd(): boolean {
+    const { node, from } = this;
+    const { length } = node.text;
+    if (from.offset === length || !this.run?.isAtEnd) return from.offset === length;
+    return this.session.remoteKeys.countRecent(node, from.offset, length) === length - from.offset;
+  }
+
+  /** Returns whether a colleague has just typed a character of `node` from `from` to `to`. */
+  hasRemoteKey(node: PageNode, from: number, to: number): boolean {
+    return this.session.remoteKeys.countRecent(node, from, to) > 0;
   }
 
   get hasChanges(): boolean {
@@ -210,6 +224,19 @@ export class Draft {
     return end;
   }
 
+  /** Backspace in a word that a conflict hides. Returns false if the caret is not in one. */
+  removeHiddenKey(): boolean {
+    const { run, node, from } = this;
+    const removal = run && findHiddenRemoval(run, node, from.offset);
+    if (!removal) return false;
+    const [shown] = findRanges(node.runs, removal.removed);
+    const { cursor } = run;
+    this.run = { ...continueRun(cursor, "", node.text), isAtEnd: run.isAtEnd };
+    this.addSplice({ kind: "splice", text: "", source: createLocalId(), cursor, ...removal });
+    this.setCaret((this.runEnd = createTextPosition(node.id, shown?.from ?? from.offset)));
+    return true;
+  }
+
   /** Gives the text from `position` on, and the children, to a new sibling. Returns its id. */
   splitText(position: Position): NodeId {
     const id = this.splitOwnText(position);
@@ -294,6 +321,7 @@ export class Draft {
     };
     const { cursor } = run;
     this.run = continueRun(cursor, text, old.slice(0, from) + text + old.slice(to));
+    this.run.isAtEnd = to === old.length || previous?.isAtEnd;
     this.runEnd = createTextPosition(node, from + text.length);
     if (last?.kind === "splice" && !last.insertedMarks) {
       const [own] = findRanges(runs, [{ source: last.source, start: 0, length: last.text.length }]);

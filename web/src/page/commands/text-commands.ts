@@ -50,6 +50,7 @@ export function moveTailToParagraph(draft: Draft): NodeId {
 /** Backspace. Within a field the browser deletes, because it knows the grapheme clusters. */
 export const deleteBackward: Command = (draft) => {
   if (!draft.isCollapsed || draft.isSelectionAltered) return void deleteSelection(draft, "delete");
+  if (draft.removeHiddenKey()) return;
   if (draft.from.offset > 0) return false;
   const field = draft.from;
   const previous = draft.fields[draft.indexOf(field) - 1];
@@ -96,7 +97,7 @@ function splitAtSelection(draft: Draft): void {
   const { node, from, model } = draft;
   const role = getRole(node);
   const parent = getParent(model, node);
-  const isAtEnd = from.offset === node.text.length;
+  const isAtEnd = draft.isAtTextEnd;
   if (from.field === "label") return leaveLabel(draft);
   if (role === "listing") return insertText(draft, "\n");
   if (role === "picture" && parent) {

@@ -3,7 +3,7 @@
  * merges a run with a colleague's keys at the same point as if both had been typed offline.
  */
 import { createRandomKey } from "../../api/client";
-import { createTextAnchor, type Anchor, type Position } from "../model/anchors";
+import { clampOffset, createTextAnchor, type Anchor, type Position } from "../model/anchors";
 import type { PageNode } from "../model/page-model";
 import { findRanges, hasSameCharacters, sliceRuns } from "../model/runs";
 import { isLocalId, type Change, type SeenText } from "../sync/intents";
@@ -18,15 +18,19 @@ export interface TypingRun {
   cursor: string;
   /** The time of the latest splice, or before the first, that of a colleague's typing at the caret. */
   changeMillis?: number;
+  /** Whether the caret was at the end of its text, before what colleagues have typed since. */
+  isAtEnd?: boolean;
   /** Until the first splice: the caret and its text before that typing. */
   origin?: SeenCaret & { revision?: string };
   /** The caret and its text after the latest splice, without what colleagues have typed since. */
   ownVersion?: SeenCaret;
+  /** Whether the previous page lacked the character before the caret of `ownVersion`. */
+  wasHidden?: boolean;
   /** The latest splice's cursor and resulting text, if it ended in a word or only deleted. It outlasts a pause. */
   unfinishedWord?: { cursor: string; text: string; isDeletion: boolean };
 }
 
-/** After this time, the user has seen what a colleague typed at the caret. */
+/** This long after a colleague's last key at the caret, the user has seen the result. */
 const REACTION_MILLIS = 1000;
 
 /** After a longer pause, the user types in the text that the page shows. */
@@ -111,19 +115,48 @@ function isExpired({ changeMillis, origin }: TypingRun): boolean {
   );
 }
 
+/** Returns the offset of `caret` in a changed page: after its own key, if that is shown again. */
+export function findCaretOffset(
+  run: TypingRun | null,
+  session: PageSession,
+  caret: Position,
+): number {
+  const node = session.model.nodes.get(caret.node)!;
+  const ownOffset = run?.wasHidden ? findOwnOffset(run, node) : undefined;
+  return ownOffset ?? session.remoteKeys.skipContinuedWord(node, caret.offset);
+}
+
+/** Returns the offset in `node` after the character that precedes the caret of the own version. */
+function findOwnOffset({ ownVersion }: TypingRun, node?: PageNode): number | undefined {
+  return ownVersion && findRanges(node?.runs ?? [], getLastCharacter(ownVersion.anchor))[0]?.to;
+}
+
+/** Returns the fields of a splice that removes the character before the caret of a hidden version. */
+export function findHiddenRemoval(run: TypingRun, node: PageNode, offset: number) {
+  const version = isExpired(run) ? undefined : findHiddenVersion(run, node, offset);
+  if (!version) return undefined;
+  const { anchor, seen } = version;
+  const from = clampOffset(seen.text, anchor.offset - 1);
+  const removed = sliceRuns(seen.runs, from, anchor.offset);
+  return { anchor: createTextAnchor(anchor.node, seen.runs, from), removed, seen };
+}
+
 /** Returns what `run` becomes when the page has changed, and its caret is `anchor`. */
 export function renewRun(run: TypingRun, session: PageSession, anchor: Anchor): TypingRun {
+  const node = session.model.nodes.get(anchor.node);
+  const wasHidden = findOwnOffset(run, node) === undefined;
   const restartRun = () => ({
     ...startRun(session, anchor),
     unfinishedWord: run.unfinishedWord,
     ownVersion: run.ownVersion,
+    wasHidden,
+    ...(run.isAtEnd && { isAtEnd: true }),
   });
   if (isExpired(run)) return restartRun();
-  if (!run.origin) return run;
-  const text = session.model.nodes.get(anchor.node)?.text ?? "";
-  return findContestedOrigin(run, anchor, text)
-    ? { changeMillis: Date.now(), ...run }
-    : restartRun();
+  if (!run.origin) return { ...run, wasHidden };
+  if (!node || !findContestedOrigin(run, anchor, node.text)) return restartRun();
+  const isTyping = session.remoteKeys.hasLatest(node, anchor.offset);
+  return { ...run, changeMillis: isTyping ? Date.now() : (run.changeMillis ?? Date.now()) };
 }
 
 export function startRun(session: PageSession, anchor: Anchor): TypingRun {
@@ -132,7 +165,8 @@ export function startRun(session: PageSession, anchor: Anchor): TypingRun {
   if (!node || anchor.field !== "text") return { cursor };
   const seen = { text: node.text, runs: sliceRuns(node.runs, 0) };
   const revision = session.queue.intents.length > 0 ? undefined : node.revision;
-  return { cursor, origin: { anchor: structuredClone(anchor), seen, revision } };
+  const isAtEnd = anchor.offset === node.text.length;
+  return { cursor, isAtEnd, origin: { anchor: structuredClone(anchor), seen, revision } };
 }
 
 /** Returns the origin of `run` if a colleague has since typed a word at its caret, now `anchor`. */

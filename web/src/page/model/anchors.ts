@@ -66,7 +66,10 @@ export function resolveAnchor(model: PageModel, anchor: Anchor): Position | null
     if (next) return createTextPosition(next.node.id, next.from);
     for (const run of anchor.left.toReversed()) {
       const range = findCharacters(model, [run]).at(-1);
-      if (range) return createTextPosition(range.node.id, range.to);
+      if (!range) continue;
+      // A merge may show a colleague's equal text instead of the last characters.
+      const isAtEnd = anchor.right.length === 0 && range.node.text.length === anchor.offset;
+      return createTextPosition(range.node.id, isAtEnd ? anchor.offset : range.to);
     }
   }
   if (node.id === anchor.node) return createTextPosition(node.id, 0);

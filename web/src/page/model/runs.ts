@@ -62,6 +62,21 @@ export function findRanges(runs: readonly Run[], expected: readonly Run[]): Text
   return ranges;
 }
 
+/** Returns the characters of `runs` that are not in `removed`. */
+export function subtractRuns(runs: readonly Run[], removed: readonly Run[]): Run[] {
+  const removedNames = new Set(removed.map((run) => formatRuns([run])));
+  return runs.flatMap((run) => {
+    if (removedNames.has(formatRuns([run]))) return [];
+    const rest: Run[] = [];
+    let offset = 0;
+    for (const { from, to } of findRanges([run], removed).sort((a, b) => a.from - b.from)) {
+      rest.push(...sliceRuns([run], offset, from));
+      offset = Math.max(offset, to);
+    }
+    return [...rest, ...sliceRuns([run], offset)];
+  });
+}
+
 export function shiftMarks<Mark extends TextRange>(
   marks: readonly Mark[],
   distance: number,

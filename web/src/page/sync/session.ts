@@ -23,8 +23,10 @@ import {
   type Aliases,
   type Intent,
 } from "./intents";
+import { removeRetainedText } from "./moved-split";
 import { applyIntent, previewIntents } from "./preview";
 import { separateIntents } from "./refused-join";
+import { RemoteKeys } from "./remote-keys";
 import { SavedEdits } from "./saved-edits";
 
 export interface SessionListener {
@@ -61,6 +63,7 @@ export class PageSession {
   requestedSection: NodeId = "root";
   readonly savedEdits = new SavedEdits();
   readonly baseVersions = new BaseVersions();
+  readonly remoteKeys = new RemoteKeys();
 
   /** Whether a section has been requested. Events count from then on, not from the first reply. */
   private isOpen = false;
@@ -298,12 +301,17 @@ export class PageSession {
     if (isRace) delete intents[0]!.batch;
     if (isPostponed) this.setStallReason(outcome.message);
     else this.queue.batch = null;
+    const previous = this.confirmed;
+    this.confirmed = createModel(page);
+    this.remoteKeys.recordRead(previous, this.confirmed, page.editStart?.source);
     if (reply) {
+      for (const intent of finished) {
+        if (intent.kind === "splitText") removeRetainedText(this.confirmed, intent, intents);
+      }
       this.baseVersions.addSavedEdits([...finished, ...intents], [reply.edit]);
       addTextAlias(aliases, finished[0]!, page);
       applyAliases(intents, aliases);
     }
-    this.confirmed = createModel(page);
     if (outcome instanceof ApiError && finished[0]?.kind === "joinText" && outcome !== EXPIRED) {
       separateIntents(this.confirmed, finished[0], intents, aliases);
     }

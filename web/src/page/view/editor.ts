@@ -18,7 +18,7 @@ import {
 } from "../commands/format-commands";
 import { insertText } from "../commands/text-commands";
 import type { EditedValue } from "../commands/value-marks";
-import { renewRun, startRun, type TypingRun } from "../commands/typing-run";
+import { findCaretOffset, renewRun, startRun, type TypingRun } from "../commands/typing-run";
 import { createAnchor, isSameField, resolveSelectionEnd } from "../model/anchors";
 import type { AnchoredSelection, Field, Position } from "../model/anchors";
 import { isSelectionAltered, SelectionExtent } from "../model/selection";
@@ -233,6 +233,9 @@ export class Editor {
     if (!head) return;
     const anchor = resolveSelectionEnd(model, this.selection!, "anchor") ?? head;
     const run = this.caretRun?.selection === this.selection ? this.caretRun.run : null;
+    if (head.field === "text" && isSameField(anchor, head) && anchor.offset === head.offset) {
+      anchor.offset = head.offset = findCaretOffset(run, this.session, head);
+    }
     this.selection = { anchor: createAnchor(model, anchor), head: createAnchor(model, head) };
     this.caretRun = run && {
       selection: this.selection,
@@ -478,12 +481,11 @@ export class Editor {
       this.typing = isTyping ? { group, timeMillis } : null;
       return group;
     });
-    if (
-      this.caretRun?.selection === this.selection &&
-      draft.isCollapsed &&
-      this.caret?.offset === draft.to.offset
-    )
-      draft.run = this.caretRun.run;
+    // The range of a Backspace ends at the caret.
+    const isAtCaret = this.getRange()?.every(
+      (end) => isSameField(end, draft.to) && end.offset === draft.to.offset,
+    );
+    if (isAtCaret && this.caretRun?.selection === this.selection) draft.run = this.caretRun.run;
     draft.isSelectionAltered = isSelectionAltered(this.chosenFields, draft.getExtent());
     draft.editedValue = this.editedValue;
     draft.confirmedDeletion = this.deletionPrompt.confirmedSize;

@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  * keystroke thus never continues in another author's side of a conflict.
  */
 record CursorOperations(
-    EditContext edit, RevisionCache cache, TextOperations texts, MarkOperations marks) {
-  private static final long MAX_KEY_INTERVAL_MICROS = 2_000_000;
+    EditContext edit, EditRevisions revisions, TextOperations texts, MarkOperations marks) {
+  private static final long MAX_KEY_INTERVAL_MICROS = 10_000_000;
 
   /**
    * Returns the cursor of an edit that is one splice. Any other edit ends the cursors that it
@@ -38,7 +38,7 @@ record CursorOperations(
         if (operations.size() == (operations.getLast() instanceof Operation.Base ? 2 : 1)) {
           return splice.cursor();
         }
-        cache.cursors.removeState(splice.cursor());
+        revisions.cache.cursors.removeState(splice.cursor());
       }
     }
     return null;
@@ -46,12 +46,16 @@ record CursorOperations(
 
   /** Applies {@code splice}, the only operation of the edit. */
   void spliceText(Node node, Operation.Splice splice, String cursor) {
-    TextOperations.Bound caret = cache.cursors.removeCaret(cursor);
-    if (trySpliceOwnVersion(node, splice, cursor)) {
+    TextOperations.Bound caret = revisions.cache.cursors.removeCaret(cursor);
+    State state = revisions.cache.cursors.findState(cursor);
+    State ownVersion = findOwnVersion(node, splice, state);
+    if (ownVersion != null) {
+      spliceOwnVersion(ownVersion, splice, cursor);
       return;
     }
-
-    State state = cache.cursors.findState(cursor);
+    if (state == null && caret == null) {
+      caret = new UnseenSplits(edit, revisions).findErasureBeforeRestart(node, splice);
+    }
     TextOperations.Bound end =
         state != null
                 && splice.deleteCount() == 0
@@ -61,48 +65,116 @@ record CursorOperations(
             : texts.spliceText(node, splice, caret);
     edit.texts.finish();
     TextLocation location = TextLocation.ofKey(edit.nodes, end.family(), end.key());
-    cache.cursors.setState(
+    revisions.cache.cursors.setState(
         cursor, new State(location.text(), location.offset(), listHeads(node).getFirst()));
   }
 
-  /** Applies {@code splice} to its author's own version and returns true, or changes nothing. */
-  private boolean trySpliceOwnVersion(Node node, Operation.Splice splice, String cursor) {
-    State state = cache.cursors.findState(cursor);
-    boolean isFirst = state == null;
-    state = state == null ? findInitialState(node, splice) : state;
-    if (state == null
-        || !isLatestOwnVersion(node, state)
-        || !canRemove(state, splice.deleteCount())
+  /** Returns the version that {@code splice} extends, or null if it applies to the merged text. */
+  private @Nullable State findOwnVersion(
+      Node node, Operation.Splice splice, @Nullable State state) {
+    List<Entry.TextHead> heads = listHeads(node);
+    if (heads.isEmpty()
+        || node.isUndonePart()
         || splice.deleteCount() + splice.insert().length() == 0) {
-      return false;
+      return null;
     }
+    String name = splice.revision();
+    boolean isOutdated =
+        name != null && !name.equals(NodeText.of(edit.nodes, node).getRevision(edit.sites));
+    if (state != null && isLatestOwnVersion(node, state)) {
+      return canRemove(state, splice.deleteCount())
+              && needsOwnVersion(node, splice, state, isOutdated)
+          ? state
+          : null;
+    }
+    if (state != null && heads.size() == 1 && heads.getFirst().id() == state.head().id()) {
+      // The previous key has merged all that the revision lacks.
+      return isOutdated
+              && state.text().node() == node.id
+              && canRemove(state, splice.deleteCount())
+              && !isInConflict(new TextLocation(state.text(), state.offset()))
+          ? state
+          : null;
+    }
+    if (changesMark(splice)) {
+      return state == null ? findRecordedVersion(node, splice, isOutdated) : null;
+    }
+    if (name == null
+        || heads.stream().allMatch(head -> edit.isOwnSite(head.id()))
+        || !(isOutdated || hasLiveConflict(node))) {
+      return null;
+    }
+    CharSequence seen = revisions.readCharacters(node, name);
+    Arguments.checkRange(seen, splice.offset(), (long) splice.offset() + splice.deleteCount());
+    return seen.length() > SeenVersion.MAX_LENGTH
+        ? null
+        : new SeenVersion(edit, node, heads)
+            .createState(revisions.describeRevision(node, name), splice);
+  }
+
+  private static boolean changesMark(Operation.Splice splice) {
+    int end = splice.offset() + splice.deleteCount();
+    return !splice.insertedMarks().isEmpty()
+        || (splice.deleteCount() > 0
+            && splice.marks() != null
+            && splice.marks().stream()
+                .anyMatch(mark -> mark.from() < end && splice.offset() < mark.to()));
+  }
+
+  /**
+   * Returns the version of the head that the revision of a first key had. {@link SeenVersion}
+   * compares only characters, so a change of a mark in its result can double that mark.
+   */
+  private @Nullable State findRecordedVersion(
+      Node node, Operation.Splice splice, boolean isOutdated) {
+    String name = splice.revision();
+    Entry.TextHead head = name == null ? null : revisions.cache.findHead(name);
+    if (name == null
+        || head == null
+        || edit.nodes.getTextFamily(node).getList(EntryKind.TEXT_GAP).stream()
+            .anyMatch(gap -> !head.covers(gap.id()))) {
+      return null;
+    }
+    Revision text = revisions.cache.getRevision(node.id, name);
+    Arguments.checkRange(text, splice.offset(), (long) splice.offset() + splice.deleteCount());
+    int offset = splice.offset() + splice.deleteCount();
+    State state = new State(text, offset, head);
+    if (!isLatestOwnVersion(node, state) || !canRemove(state, splice.deleteCount())) {
+      return null;
+    }
+    Surroundings shown = TextLocation.ofOffset(edit.nodes, text, offset).getSurroundings();
+    return (isOutdated && !Surroundings.of(text, offset, offset).equals(shown))
+            || (isRecent(head) && hasUnstoredConflict(node))
+        ? state
+        : null;
+  }
+
+  private boolean needsOwnVersion(
+      Node node, Operation.Splice splice, State state, boolean isOutdated) {
     TextLocation shown = TextLocation.ofOffset(edit.nodes, state.text(), state.offset());
     Surroundings own = Surroundings.of(state.text(), state.offset(), state.offset());
-    boolean isUnseen =
-        splice.revision() != null
-            && !splice.revision().equals(NodeText.of(edit.nodes, node).getRevision(edit.sites));
     // Nobody reacts between two keys. But a join would hide all that is typed in the own version.
     boolean isInBurst =
-        !isFirst && isRecent(state) && shown.text().parts().size() == state.text().parts().size();
-    if (!(isUnseen && !own.equals(shown.getSurroundings()))
-        && !(isInBurst && !own.hasEdgeWordsOf(shown.getSurroundings()))
-        && (isFirst || !isInConflict(shown))
-        && !((isInBurst || (isFirst && isRecent(state))) && hasUnstoredConflict(node))) {
-      return false;
-    }
+        isRecent(state.head()) && shown.text().parts().size() == state.text().parts().size();
+    return (isOutdated && (splice.deleteCount() > 0 || !own.equals(shown.getSurroundings())))
+        || (isInBurst && !own.hasEdgeWordsOf(shown.getSurroundings()))
+        || isInConflict(shown)
+        || (isInBurst && hasUnstoredConflict(node));
+  }
+
+  private void spliceOwnVersion(State state, Operation.Splice splice, String cursor) {
     if (splice.insert().isEmpty()) {
       Revision.Part part = state.text().findPartEndingAt(state.offset());
       int[] key = part.familyText().getKey(part.getIndex(state.offset() - splice.deleteCount()));
-      cache.cursors.setCaret(cursor, new TextOperations.Bound(part.family(), key));
+      revisions.cache.cursors.setCaret(cursor, new TextOperations.Bound(part.family(), key));
     }
-    cache.cursors.setState(
+    revisions.cache.cursors.setState(
         cursor,
         spliceVersion(
             state,
             splice.deleteCount(),
             Arguments.checkText("insert", splice.insert()),
             splice.insertedMarks()));
-    return true;
   }
 
   /**
@@ -113,7 +185,7 @@ record CursorOperations(
     List<Entry.TextHead> heads = listHeads(node);
     Revision.Part part = state.text().findPartEndingAt(state.offset());
     return state.text().node() == node.id
-        && isRecent(state)
+        && isRecent(state.head())
         && heads.size() == 1
         && edit.isOwnSite(heads.getFirst().id())
         && heads.getFirst().id() != state.head().id()
@@ -130,7 +202,7 @@ record CursorOperations(
       return false;
     }
     TextLocation shown = TextLocation.ofOffset(edit.nodes, state.text(), state.offset());
-    return shown.text().node() == node.id
+    return shown.text().node() == Joins.findHost(edit.nodes, node.id)
         && Arrays.equals(
             getKeyBefore(shown.text(), shown.offset()), getKeyBefore(state.text(), state.offset()));
   }
@@ -140,33 +212,21 @@ record CursorOperations(
     return part.getKeyBefore(part.getIndex(offset));
   }
 
-  private boolean isRecent(State state) {
-    return edit.textTimestamp - state.head().timestamp() <= MAX_KEY_INTERVAL_MICROS;
+  private boolean isRecent(Entry.TextHead head) {
+    return edit.textTimestamp - head.timestamp() <= MAX_KEY_INTERVAL_MICROS;
   }
 
-  /** A version can be rebuilt exactly only while the later removals have their tombstones. */
-  private @Nullable State findInitialState(Node node, Operation.Splice splice) {
-    String name = splice.revision();
-    Entry.TextHead head = name == null ? null : cache.findHead(name);
-    if (name == null
-        || head == null
-        || edit.nodes.getTextFamily(node).getList(EntryKind.TEXT_GAP).stream()
-            .anyMatch(gap -> !head.covers(gap.id()))) {
-      return null;
-    }
-    Revision text = cache.getRevision(node.id, name);
-    Arguments.checkRange(text, splice.offset(), (long) splice.offset() + splice.deleteCount());
-    return new State(text, splice.offset() + splice.deleteCount(), head);
+  private boolean hasLiveConflict(Node node) {
+    return listHeads(node).stream().anyMatch(head -> !edit.isOwnSite(head.id()) && isRecent(head))
+        && hasUnstoredConflict(node);
   }
 
   /**
    * Returns whether only other sites have edited the text since: a head covers all of its own site.
    */
   private boolean isLatestOwnVersion(Node node, State state) {
-    if (node.isUndonePart()
-        || Joins.listConnectedFamilies(edit.nodes, node).stream()
-            .noneMatch(
-                family -> family.id == state.text().findPartEndingAt(state.offset()).family())) {
+    if (Joins.listConnectedFamilies(edit.nodes, node).stream()
+        .noneMatch(family -> family.id == state.text().findPartEndingAt(state.offset()).family())) {
       return false;
     }
     List<Entry.TextHead> heads = listHeads(node);
@@ -251,7 +311,12 @@ record CursorOperations(
 
   private Entry.TextHead replaceHead(Node family, Entry.TextHead previous) {
     for (Node connected : Joins.listConnectedFamilies(edit.nodes, family)) {
-      edit.removeEntry(connected.id, previous.id());
+      for (Entry.TextHead head : connected.<Entry.TextHead>getList(EntryKind.TEXT_HEAD)) {
+        if (previous.covers(head.id())
+            && Arrays.stream(head.context()).allMatch(previous::covers)) {
+          edit.removeEntry(connected.id, head.id());
+        }
+      }
     }
     TextContext context = new TextContext();
     context.addHead(previous);

@@ -83,7 +83,7 @@ public final class EditBuilder {
     marks = new MarkOperations(edit, revisions);
     sides = new SideOperations(edit);
     texts = new TextOperations(edit, revisions, marks, sides);
-    cursors = new CursorOperations(edit, workspace.revisions(), texts, marks);
+    cursors = new CursorOperations(edit, revisions, texts, marks);
     workspace.revisions().cursors.removeAbortedStates(workspace.version());
     textReverter = new TextReverter(edit, texts, marks, sides);
     conflicts =
@@ -307,9 +307,7 @@ public final class EditBuilder {
       Arguments.checkMarkRange(
           splice.insert(), Math.max(0, mark.from()), Math.min(splice.insert().length(), mark.to()));
     }
-    if (splice.revision() != null
-        && node.textFamily != node.id
-        && revisions.openRevision(node, splice.revision()).parts().getFirst().range().isEmpty()) {
+    if (revisions.isOfUndonePart(node, splice.revision())) {
       spliceUndonePart(node, splice);
       return;
     }
@@ -318,6 +316,9 @@ public final class EditBuilder {
       splits.activatePart(node);
     }
     KeepMarkers keeps = new KeepMarkers(edit);
+    if (!splice.insert().isEmpty()) {
+      keeps.findDeletedEmptyBlock(node).ifPresent(moves::restoreNode);
+    }
     boolean isFirstText =
         splice.offset() == 0 && !splice.insert().isEmpty() && keeps.prepareChange(node, true);
     new UnseenMarks(edit, revisions, marks).hideChanges(node, splice);

@@ -55,19 +55,50 @@ final class EditRevisions {
     return outdatedNames.contains(name);
   }
 
+  /** Returns whether {@code node} was an undone part in revision {@code name}. Stores no merge. */
+  boolean isOfUndonePart(Node node, @Nullable String name) {
+    if (name == null
+        || node.textFamily == node.id
+        || seenTexts.containsKey(name)
+        || (!node.isUndonePart() && hasSameCharacters(NodeText.of(edit.nodes, node), name))) {
+      return false;
+    }
+    Revision opened = revisionsByName.get(name);
+    return (opened == null ? cache.getRevision(node.id, name) : opened)
+        .parts()
+        .getFirst()
+        .range()
+        .isEmpty();
+  }
+
+  private boolean hasSameCharacters(NodeText text, String name) {
+    return name.equals(text.getRevision(edit.sites))
+        || name.equals(text.hashIdentities(edit.sites));
+  }
+
   /** Returns the characters of {@link #openRevision}, without storing a merge. */
   CharSequence readCharacters(Node node, @Nullable String name) {
     if (revisionsByName.containsKey(name)) {
       return openRevision(node, name);
     }
     NodeText text = NodeText.of(edit.nodes, node);
-    if (name == null
-        || name.equals(text.getRevision(edit.sites))
-        || name.equals(text.hashIdentities(edit.sites))) {
+    if (name == null || hasSameCharacters(text, name)) {
       return text.getCharacters();
     }
     SeenText seen = seenTexts.get(name);
     return seen == null ? cache.getRevision(node.id, name) : seen.characters();
+  }
+
+  /** Returns the identities of {@link #readCharacters}. */
+  SeenText describeRevision(Node node, String name) {
+    NodeText text = NodeText.of(edit.nodes, node);
+    if (hasSameCharacters(text, name)) {
+      return SeenVersion.describeRevision(Revision.of(text), edit.sites);
+    }
+    SeenText seen = seenTexts.get(name);
+    return seen != null
+        ? seen
+        : SeenVersion.describeRevision(cache.getRevision(node.id, name), edit.sites);
   }
 
   private Revision getEarlierRevision(Node node, String name) {

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import keel.core.Blob;
 import keel.core.NodeState;
 import keel.core.state.Entry;
@@ -12,6 +13,7 @@ import keel.core.state.Inverse;
 import keel.core.state.Node;
 import keel.core.state.PackedIds;
 import keel.core.tree.ChildLists;
+import keel.core.tree.Joins;
 import keel.core.tree.NodeText;
 import keel.core.tree.NodeViews;
 import keel.core.tree.Placements;
@@ -90,6 +92,27 @@ record KeepMarkers(EditContext edit) {
           new Inverse.RevertEntry(node.id, new Entry.KeepMarker(node.id, node.id), isKept));
     }
     return isEmpty;
+  }
+
+  /**
+   * Returns {@code node}, or a node that wraps only it, if that was deleted as empty and still is.
+   * Its first text restores it, as that text would have overridden a concurrent deletion.
+   */
+  Optional<Node> findDeletedEmptyBlock(Node node) {
+    if (node.state != NodeState.DELETED || Joins.isJoined(edit.nodes, node)) {
+      return Optional.empty();
+    }
+    for (Node block = node; block.state == NodeState.DELETED; ) {
+      Node parent = edit.nodes.getOwner(block.placement);
+      if (parent.state == NodeState.LIVE) {
+        List<Entry.DeleteMarker> markers = block.getDeleteMarkers();
+        boolean isWeak =
+            !markers.isEmpty() && markers.stream().allMatch(Entry.DeleteMarker::isWeak);
+        return Optional.of(block).filter(_ -> isWeak && isEmpty(node));
+      }
+      block = parent;
+    }
+    return Optional.empty();
   }
 
   /** Keeps a node that gets its first text, and the nodes that only wrap it, or releases them. */

@@ -298,7 +298,7 @@ public final class KeyFactory {
     return isOwnSite(PackedIds.getSiteIndex(id));
   }
 
-  private boolean isNewerOwn(long id, long ownId) {
+  boolean isNewerOwn(long id, long ownId) {
     int site = PackedIds.getSiteIndex(id);
     int ownSite = PackedIds.getSiteIndex(ownId);
     return site == ownSite

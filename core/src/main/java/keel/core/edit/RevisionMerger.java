@@ -117,6 +117,10 @@ final class RevisionMerger implements Heads {
       edit.createId(); // It names the client's change, which has only removed what others had
       // removed.
     }
+    // A later part without seen text has only others' words, and a described text cannot name it.
+    while (fragments.size() > 1 && isUnseenPart(fragments.getLast())) {
+      fragments.removeLast();
+    }
     String clientText =
         fragments.stream()
             .map(fragment -> fragment.versions.client.getCharacters())
@@ -138,6 +142,11 @@ final class RevisionMerger implements Heads {
     }
     addSuffix(fragments.getLast(), false);
     return merger.merge();
+  }
+
+  private boolean isUnseenPart(Fragment last) {
+    return last.versions.base.length() + last.versions.client.length() == 0
+        && !areContiguous(fragments.get(fragments.size() - 2), last);
   }
 
   /** Returns whether a merge may have copied the first word to the previous paragraph. */

@@ -214,13 +214,30 @@ final class RevisionRebuilder {
         || !(Arrays.equals(last.range().upper(), piece.range.upper())
             || (piece.range.lower() != null
                 && Arrays.equals(last.range().upper(), piece.range.lower())))) {
-      parts.add(new Revision.Part(piece.family.id, text, piece.range, start, end, piece.offset));
+      KeyRange range = last == null ? findFirstRange(piece) : piece.range;
+      parts.add(new Revision.Part(piece.family.id, text, range, start, end, piece.offset));
       return;
     }
     KeyRange range = new KeyRange(last.range().lower(), piece.range.upper());
     parts.set(
         parts.size() - 1,
         new Revision.Part(last.family(), text, range, last.start(), end, last.offset()));
+  }
+
+  /**
+   * Returns the range of {@code first} from where the seen text began: at the start of {@code
+   * node}, or at {@code first} itself if the split that created {@code node} was moved behind that.
+   */
+  private KeyRange findFirstRange(Piece first) {
+    if (first.family.id != node.textFamily || node.isUndonePart()) {
+      return first.range;
+    }
+    int[] lower = getOwnRange().lower();
+    return new KeyRange(
+        edit.keys.isOrdered(lower, first.run.key())
+            ? lower
+            : OrderKeys.addOffset(first.run.key(), -1),
+        first.range.upper());
   }
 
   private boolean isAfter(Piece previous, Piece piece) {

@@ -51,6 +51,19 @@ final class TextContext {
     }
   }
 
+  boolean covers(long id) {
+    int site = PackedIds.getSiteIndex(id);
+    return site == SiteTable.INITIAL_SITE || id <= idsBySite.get(site);
+  }
+
+  /** Removes {@code id} and all later ids of its site. */
+  void excludeFrom(long id) {
+    idsBySite.remove(PackedIds.getSiteIndex(id));
+    if (PackedIds.getCounter(id) > 1) {
+      addId(id - 1);
+    }
+  }
+
   /** Returns the ids in ascending order. */
   long[] toIds() {
     long[] ids = idsBySite.values().toLongArray();

@@ -1,6 +1,7 @@
 package keel.core.edit;
 
 import keel.core.Operation;
+import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.KeyRange;
 import keel.core.state.Node;
@@ -46,6 +47,36 @@ record UnseenSplits(EditContext edit, EditRevisions revisions) {
     Revision.Part part = seen.findPartEndingAt(splice.offset() + 1);
     return new TextOperations.Bound(
         part.family(), part.familyText().getKey(part.getIndex(splice.offset())));
+  }
+
+  /**
+   * Returns the caret that a restart has discarded: that of this device's last change of the text,
+   * if it erased characters at the position of {@code insertion}. Otherwise returns null.
+   */
+  TextOperations.@Nullable Bound findErasureBeforeRestart(Node node, Operation.Splice insertion) {
+    String name = insertion.revision();
+    if (name == null || insertion.deleteCount() != 0) {
+      return null;
+    }
+    Revision seen = revisions.openRevision(node, name);
+    Arguments.checkRange(seen, insertion.offset(), insertion.offset());
+    if (!revisions.hasOtherBreaks(name)) {
+      return null; // The client shows the present paragraphs, and its caret in one of them.
+    }
+    Revision.Part part = seen.findPartEndingAt(insertion.offset());
+    int index = part.getIndex(insertion.offset());
+    KeyRange gap = new KeyRange(part.getKeyBefore(index), part.getKeyAt(index));
+    Node family = edit.nodes.getNode(part.family());
+    return family.<Entry.Tombstone>getList(EntryKind.TOMBSTONE).stream()
+        .filter(each -> edit.keys.isOwn(each.id()) && !edit.isOwnSite(each.id()))
+        .filter(each -> !each.characters().isEmpty() && gap.contains(each.key(), edit.sites))
+        .filter(
+            each ->
+                family.text.listRecentRuns(edit.keys::isOwn).stream()
+                    .noneMatch(run -> edit.keys.isNewerOwn(run.getNewestId(), each.id())))
+        .map(each -> new TextOperations.Bound(family.id, each.key()))
+        .findFirst()
+        .orElse(null);
   }
 
   /**

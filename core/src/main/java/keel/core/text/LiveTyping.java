@@ -15,6 +15,9 @@ final class LiveTyping {
   /** Authors whose latest edits are at most this far apart are typing at the same time. */
   private static final long MAX_LIVE_DISTANCE_MICROS = 10_000_000;
 
+  /** A site spends at most this many ids on a few keys and their correction. */
+  private static final int MAX_KEYSTROKE_ID_DISTANCE = 8;
+
   private LiveTyping() {}
 
   static boolean areLive(List<Branch> branches) {
@@ -43,6 +46,64 @@ final class LiveTyping {
         && !hasOlderTextBetween(text, changed);
   }
 
+  /**
+   * Returns whether {@code branches} are live, and all their authors but one only continue keys in
+   * {@code sentence} that all have seen. Hiding such a version would show its word unfinished.
+   */
+  static boolean continuesSeenTyping(List<Cell> sentence, List<Branch> branches) {
+    if (!areLive(branches)
+        || streamWords(sentence)
+            .anyMatch(cell -> cell.isRemovedOrRestored() && !isTypingError(cell))) {
+      return false;
+    }
+    Map<Integer, Long> firstIds =
+        sentence.stream()
+            .flatMap(LiveTyping::streamUnseenChangeIds)
+            .collect(Collectors.toMap(PackedIds::getSiteIndex, id -> id, Math::min));
+    long typistCount =
+        firstIds.values().stream().filter(id -> continuesKeys(sentence, branches, id)).count();
+    return typistCount >= Math.max(1, firstIds.size() - 1);
+  }
+
+  /** Returns whether the changes from {@code firstId} on adjoin their site's preceding key. */
+  private static boolean continuesKeys(List<Cell> sentence, List<Branch> branches, long firstId) {
+    int site = PackedIds.getSiteIndex(firstId);
+    boolean hasSeenKey = false;
+    boolean hasChanges = false;
+    for (Cell cell : sentence) {
+      boolean isChanged =
+          streamUnseenChangeIds(cell).anyMatch(id -> PackedIds.getSiteIndex(id) == site);
+      if (cell.text.length() > 0
+          && cell.getSiteIndex() == site
+          && cell.getLastId() >= firstId - MAX_KEYSTROKE_ID_DISTANCE) {
+        hasSeenKey |= !hasChanges && cell.getLastId() < firstId && isInEachBase(cell, branches);
+      } else if (isChanged || cell.countHolders(branches) == branches.size()) {
+        hasSeenKey = false;
+      }
+      if (isChanged && !hasSeenKey) {
+        return false;
+      }
+      hasChanges |= isChanged;
+    }
+    return true;
+  }
+
+  private static boolean isInEachBase(Cell cell, List<Branch> branches) {
+    return branches.stream()
+        .skip(1)
+        .allMatch(branch -> cell.existsForBoth(branches.getFirst(), branch));
+  }
+
+  /** Returns whether only the typist of {@code cell} changed it, within a few keys of typing it. */
+  static boolean isTypingError(Cell cell) {
+    return streamUnseenChangeIds(cell)
+        .allMatch(id -> Math.abs(id - cell.getFirstId()) <= MAX_KEYSTROKE_ID_DISTANCE);
+  }
+
+  private static Stream<Long> streamUnseenChangeIds(Cell cell) {
+    return cell.listChanges().stream().filter(Change::isAuthored).map(Change::id);
+  }
+
   /** Returns false if an author removed {@code cell}, unless it is the last that they typed. */
   private static boolean isAtMostBackspaced(Cell cell, Map<Integer, Long> latestIds) {
     List<Change> changes = cell.listChanges().stream().filter(Change::isAuthored).toList();
@@ -50,7 +111,7 @@ final class LiveTyping {
     return !cell.isRemovedOrRestored()
         || changes.isEmpty()
         || (changes.stream().allMatch(change -> PackedIds.getSiteIndex(change.id()) == site)
-            && !isTypedBefore(cell, latestIds));
+            && (isTypingError(cell) || !isTypedBefore(cell, latestIds)));
   }
 
   /**

@@ -161,13 +161,6 @@ class KnownTextFaultsTest {
     assertHistoriesPass(WorkloadType.TRACED_CHARACTERS, 10010827);
   }
 
-  /** See journal/bug-live-typing-drops-characters.md. */
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void firstKeyAgainstAnOutdatedMergeDividesNoSentence() {
-    assertHistoriesPass(WorkloadType.LIVE_TYPING, 10014456, 15036348);
-  }
-
   @Test
   void skippedRedoAndItsUndoKeepAMark() {
     assertHistoriesPass(WorkloadType.MARKS, 12037508);

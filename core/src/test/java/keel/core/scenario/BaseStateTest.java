@@ -283,7 +283,6 @@ class BaseStateTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void describedTextMergesAsTheCachedRevisionDoes() {
     for (int seed = 0; seed < 500; seed++) {
       assertThat(runTextRace(seed, true)).as("seed %d", seed).isEqualTo(runTextRace(seed, false));

@@ -13,6 +13,7 @@ import keel.core.document.TextComposition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Keys that wait in the editor while their paragraph is split give what they give offline. */
 class DelayedTypingTest {
@@ -68,6 +69,33 @@ class DelayedTypingTest {
   }
 
   @Test
+  void retypedValueFollowsAnUnseenSplitAfterARestart() {
+    assertThat(retypeAcrossRestart(" litres remain.")).isEqualTo("Fill tank 2 /270 litres remain.");
+  }
+
+  /** See journal/bug-retyped-value-crosses-split.md. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void retypedLastValueFollowsAnUnseenSplitAfterARestart() {
+    assertThat(retypeAcrossRestart("")).isEqualTo("Fill tank 2 /270");
+  }
+
+  private static String retypeAcrossRestart(String tail) {
+    Peer peer = Scenario.createPeers("R(t'Fill tank 2 150" + tail + "')", 1).getFirst();
+    Client client = new Client(peer, "Fill tank 2 150".length());
+    peer.splitText("t", "150", "u");
+    "<<<".chars().forEach(key -> client.sendKey((char) key));
+    peer.restart();
+    if (tail.isEmpty()) { // The editor's text equals the first part, so it names that revision.
+      peer.apply(
+          new Operation.Splice(peer.getId("t"), 12, 0, "270", peer.getRevision("t"), "cursor"));
+    } else {
+      "270".chars().forEach(key -> client.sendKey((char) key));
+    }
+    return readParagraphs(peer);
+  }
+
+  @Test
   void keysAfterAHiddenDeletionStayOutOfTheSecondPart() {
     Peer peer = Scenario.createPeers("R(t'Set it to 250. Check oil.')", 1).getFirst();
     Client client = new Client(peer, "Set it to 250".length());
@@ -80,6 +108,25 @@ class DelayedTypingTest {
     assertThat(readParagraphs(peer)).doesNotContain("300 250");
     assertThat(peer.document.listConflicts().stream().flatMap(each -> each.sides().stream()))
         .anyMatch(side -> side.value().contains("300"));
+  }
+
+  @Test
+  void keyAfterAMovedSplitLeavesTheFirstParagraphShown() {
+    Peer peer = Scenario.createPeers("R(t'Open it. Tighten to 125')", 1).getFirst();
+    Id node = peer.getId("t");
+    String revision = peer.getRevision("t");
+    peer.spliceText("t", 23, 0, "0 Nm");
+    peer.apply(new Operation.SplitText(node, 21, revision));
+    Id part = peer.document.getChildren(peer.getId("R")).getLast();
+
+    SeenText seen = new SeenText("25", List.of(new SeenText.SeenRun(node, 0, 22, 2)));
+    peer.apply(
+        new Operation.Splice(part, 0, 0, "C", "seen"),
+        new Operation.Base(null, Map.of("seen", seen)));
+
+    assertThat(peer.getText("t")).isEqualTo("Open it. Tighten to 1250");
+    assertThat(peer.document.listConflicts().stream().flatMap(each -> each.sides().stream()))
+        .anyMatch(side -> side.value().contains("C25"));
   }
 
   static String readParagraphs(Peer peer) {

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import keel.core.Conflict;
+import keel.core.Id;
 import keel.core.Operation;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Keys that name a cursor, on peers that exchange their edits after each key. */
 class LiveTypingTest {
@@ -56,6 +58,96 @@ class LiveTypingTest {
         .flatMap(Conflict::sides)
         .map(Conflict.Side::value)
         .containsExactlyInAnyOrder("2500", "3000");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"split, ''", "split, Open it.", "join, ''", "join, Open it."})
+  void crossingKeysStayWholeInSplitOrJoinedParagraph(String command, String tail) {
+    List<Peer> peers = Scenario.createPeers("R(s'Stop. " + tail + "' t'' u'" + tail + "')", 2);
+    if (command.equals("split")) {
+      Peer splitter = peers.getFirst();
+      splitter.spliceText("s", "Stop. ".length(), 0, "#");
+      splitter.splitText("s", "#", "t");
+      splitter.spliceText("t", 0, 1, "");
+    } else {
+      peers.getFirst().joinText("u", "t");
+    }
+    Peer.synchronize(peers);
+    Typist first = new Typist(peers.getFirst(), 0, "Check it. ");
+    Typist second = new Typist(peers.getLast(), 0, "Wait. ");
+    for (int index = 0; index < first.keys.length(); index++) {
+      first.typeKey(index);
+      second.typeKey(index - 2);
+      Peer.synchronize(peers);
+    }
+
+    assertThat(peers.getFirst().getText("t").replaceAll(" +", " "))
+        .isIn("Check it. Wait. " + tail, "Wait. Check it. " + tail);
+    assertThat(peers.getFirst().describeConflicts()).isEmpty();
+  }
+
+  @Test
+  void crossingKeysElsewhereInTheSentenceLeaveNoUnfinishedNumber() {
+    List<Peer> peers = Scenario.createPeers("R(t'tighten the bolt to ')", 2);
+    Typist first = new Typist(peers.getFirst(), 20, "1250 Nm");
+    first.typeKey(0);
+    Peer.synchronize(peers);
+    Typist second = new Typist(peers.getLast(), 0, "Slowly and evenly ");
+    for (int index = 0; index < second.keys.length(); index++) {
+      first.typeKey(index + 1);
+      second.typeKey(index);
+      Peer.synchronize(peers);
+    }
+
+    assertThat(peers.getFirst().getText("t"))
+        .isEqualTo("Slowly and evenly tighten the bolt to 1250 Nm");
+    assertThat(peers.getFirst().describeConflicts()).isEmpty();
+  }
+
+  @Test
+  void correctedTypingErrorMergesWithAnAppendedWord() {
+    List<Peer> peers = Scenario.createPeers("R(t'Open the ')", 2);
+    peers.getFirst().typeText("t", 9, "vax");
+    Peer.synchronize(peers);
+    peers.getFirst().spliceText("t", 11, 1, "");
+    peers.getFirst().typeText("t", 11, "lve");
+    peers.getLast().typeText("t", 12, " slowly");
+    Peer.synchronize(peers);
+
+    assertThat(peers.getFirst().getText("t")).isEqualTo("Open the valve slowly");
+    assertThat(peers.getFirst().describeConflicts()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"t", "s"})
+  void firstTextRestoresAParagraphThatWasDeletedAsEmpty(String deletedNode) {
+    List<Peer> peers = Scenario.createPeers("R(a'One' s(t'') b'Two')", 2);
+    List.of("s", "t").forEach(node -> peers.getLast().relabelNode(node, ""));
+    peers.getLast().deleteNode(deletedNode);
+    Peer.synchronize(peers);
+    String deletedTree = peers.getFirst().renderTree();
+
+    Id edit = peers.getFirst().spliceText("t", 0, 0, "Close it.");
+    Peer.synchronize(peers);
+    assertThat(peers.getLast().renderTree()).isEqualTo("R(a'One' s(t'Close it.') b'Two')");
+    assertThat(peers.getLast().describeConflicts()).isEmpty();
+
+    peers.getFirst().undoEdit(edit);
+    assertThat(peers.getFirst().renderTree()).isEqualTo(deletedTree);
+  }
+
+  /** See journal/two-typists.md. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void splitInsideAGrowingWordLeavesItWhole() {
+    List<Peer> peers = Scenario.createPeers("R(t'Open the ')", 2);
+    peers.getFirst().typeText("t", 9, "val");
+    Peer.synchronize(peers);
+    peers.getFirst().typeText("t", 12, "ve");
+    peers.getLast().splitText("t", "al", "u");
+    Peer.synchronize(peers);
+
+    assertThat(DelayedTypingTest.readParagraphs(peers.getFirst())).contains("valve");
   }
 
   @Test

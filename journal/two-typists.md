@@ -1,0 +1,45 @@
+# Two people typing in one paragraph
+
+## Problem
+
+An independent tester (a model) pressed End and Enter beside a live typist, and "1250 Nm" became "12" and "M850 Nm". A join, and a key before the reply
+to Enter, also hid text. `two-typists.spec.ts` was written for this kind of fault, and failed on 4 of its first 6 seeds.
+
+## Causes and fixes
+
+| Cause | Fix |
+| --- | --- |
+| A caret follows its left character, so a colleague's later keys put it inside their word. | `RemoteKeys` records what arrived in the last 10 s. The caret skips the rest of such a word, and Enter splits nothing that was appended behind it. |
+| A join fused an unfinished word with the next paragraph, so nobody saw the finished word whole. | The editor adds a space if a word at the junction has such a character. |
+| The test for an undone part stored the merge, which ended every cursor in a paragraph that a split had made. | It reads the cached revision. |
+| The peer moves a split behind a word that has grown, but queued keys still named that word as the new paragraph's text. | The editor removes it from their seen text. For other clients, the rebuilt revision starts at its first character. |
+| A typist's version existed only for a cached revision of one head: not for a described text, a merge or a joined paragraph. The first key then stored a conflict of unfinished words. | `SeenVersion` derives a version from the seen characters' identities. |
+| Backspace began a new cursor. In a hidden word it removed the colleague's character. | It continues the run, in the own version. |
+| A typing error stopped counting as a backspace at the next key. | A character that its typist removed within 8 ids counts too. |
+| The sentence rule made each crossing of two keys at different points a conflict, whose shown side had half of the other's number. | `LiveTyping.continuesSeenTyping` exempts live authors if all but one only continue keys that the others saw. Any removal of an older word still conflicts: without that condition, 1% of live `sentences` histories failed. |
+| Only concurrent text overrode the deletion of an empty paragraph. | Its first text restores it. |
+
+## Measurements
+
+| State | Failing seeds |
+| --- | --- |
+| Before | 4 of 6 |
+| The first four fixes (editor only for the fourth) and the last, before the sentence rule | 5 of 16 |
+| With the sentence rule, `SeenVersion` and both merge changes | 2 of 16 |
+| With Backspace | 0 of 20 |
+| The same with `KEEL_REAL_TIME=1`, on 20 other seeds, on an overloaded machine | 3 of 20 |
+
+The fixes within a row were not measured alone. One of the last three failures was a key that named a paragraph which had just been joined.
+The cursor now follows it to its host; a seed does not reproduce such a run, so that change has no test.
+
+## Failed attempts
+
+- **`SeenVersion` for keys that change a mark.** `MarkedValuePropertiesTest` went from 2 to 8 failures in 20,000 histories, mostly doubled marks.
+  Requiring the version to cover all removals gave 16, and five other conditions gave 3 to 11. Resizing only the marks of the version gave 3,055.
+  Those keys therefore still use the head that `RevisionCache` recorded.
+- **Rejected unbuilt:** a caret that always stays at the end of the text, because the next key would extend the colleague's word.
+
+## Open
+
+In the other two real-time failures, both users typed in one word, and one pressed Enter. A split stores the merge, so a word stayed unfinished or fused,
+while a side of the listed conflict had it whole. A split that extends its author's own version was not built. `LiveTypingTest` has the smallest case.

@@ -1,0 +1,62 @@
+/** The characters that colleagues have just typed. A word that has one may be unfinished. */
+import type { PageModel, PageNode } from "../model/page-model";
+import { findRanges, sliceRuns, subtractRuns, type Run } from "../model/runs";
+
+/** The peer's merge treats authors as live typists for the same time. */
+const MAX_AGE_MILLIS = 10_000;
+
+export class RemoteKeys {
+  /** The characters that arrived with the latest read. */
+  private latestRuns: Run[] = [];
+  private arrivals: { runs: Run[]; timeMillis: number }[] = [];
+
+  /** Records the characters that `current` has and `previous` lacks, except those of `ownSource`. */
+  recordRead(previous: PageModel, current: PageModel, ownSource: string | undefined): void {
+    const listChangedNodes = (model: PageModel, other: PageModel) =>
+      [...model.nodes.values()].filter(
+        ({ id, revision }) => other.nodes.get(id)?.revision !== revision,
+      );
+    // A node is also new to the page after a change of the section or of a window.
+    const wasInView = ({ id, parent }: PageNode) => {
+      const holder = previous.nodes.get(parent ?? "");
+      return previous.nodes.has(id) || (holder && !holder.window && !holder.isCollapsed);
+    };
+    const runs = subtractRuns(
+      listChangedNodes(current, previous)
+        .filter(wasInView)
+        .flatMap(({ id, runs }) => runs.filter(({ source }) => ![id, ownSource].includes(source))),
+      listChangedNodes(previous, current).flatMap((node) => node.runs),
+    );
+    this.latestRuns = runs;
+    this.arrivals = this.listArrivals();
+    if (runs.length > 0) this.arrivals.push({ runs, timeMillis: Date.now() });
+  }
+
+  /** Returns how many of the characters of `node` from `from` to `to` have just arrived. */
+  countRecent(node: PageNode, from: number, to: number): number {
+    const recentRuns = this.listArrivals().flatMap(({ runs }) => runs);
+    const olderRuns = subtractRuns(sliceRuns(node.runs, from, to), recentRuns);
+    return olderRuns.reduce((count, { length }) => count - length, to - from);
+  }
+
+  /** Returns whether the latest read has added a character to `node` from `from` to `to`. */
+  hasLatest(node: PageNode, from: number, to?: number): boolean {
+    return findRanges(sliceRuns(node.runs, from, to), this.latestRuns).length > 0;
+  }
+
+  /**
+   * Returns `offset`, moved behind the keys with which the latest read continues a colleague's word.
+   * Otherwise a caret that was set after an unfinished word would be inside the finished one.
+   */
+  skipContinuedWord(node: PageNode, offset: number): number {
+    const isWordPart = (index: number) => /\S/.test(node.text.charAt(index));
+    if (!isWordPart(offset - 1) || this.countRecent(node, offset - 1, offset) === 0) return offset;
+    let end = offset;
+    while (isWordPart(end) && this.hasLatest(node, end, end + 1)) end++;
+    return end;
+  }
+
+  private listArrivals() {
+    return this.arrivals.filter(({ timeMillis }) => Date.now() - timeMillis <= MAX_AGE_MILLIS);
+  }
+}
