@@ -31,6 +31,7 @@ import keel.storage.segment.SiteRanges;
  */
 public record SalvageFile(UUID manualId, List<byte[]> replies, List<SalvageFile.Step> steps) {
   private static final String PREFIX = "salvage-";
+  private static final String UNSENT_SUFFIX = ".unsent";
 
   /** An element of the causal order. */
   public sealed interface Step {}
@@ -62,6 +63,36 @@ public record SalvageFile(UUID manualId, List<byte[]> replies, List<SalvageFile.
 
   public static boolean isSalvageName(String name) {
     return name.startsWith(PREFIX) && !name.endsWith(FileNames.TEMPORARY_SUFFIX);
+  }
+
+  /** Returns whether the file {@code name} has had edits that its replica lacked. */
+  public static boolean isUnsentName(String name) {
+    return name.endsWith(UNSENT_SUFFIX);
+  }
+
+  /** Renames a file so that {@link #isUnsentName} holds, and returns its resulting name. */
+  public static String markUnsent(Disk disk, String name) {
+    if (isUnsentName(name)) {
+      return name;
+    }
+    try {
+      disk.renameFile(name, name + UNSENT_SUFFIX);
+      return name + UNSENT_SUFFIX;
+    } catch (IOException e) {
+      return name; // The mark only adds redundancy, so a failure must not prevent a start.
+    }
+  }
+
+  /** Returns the edits that every step requires and that this file cannot supply. */
+  public SiteRanges collectPredecessors() {
+    SiteRanges predecessors = new SiteRanges();
+    for (Step step : steps) {
+      if (!(step instanceof Barrier barrier) || barrier.composition().length > 0) {
+        break;
+      }
+      predecessors.addEncoded(barrier.required().encode());
+    }
+    return predecessors;
   }
 
   /** Returns the names in ascending order of number. */

@@ -176,6 +176,9 @@ record StrayFileSalvage(Disk disk, Manifest manifest) {
               if (!isCovered || fillsGap) {
                 writeWaitingSegment(segment, predecessors);
               }
+              if (predecessors.isEmpty() && file.number() > 1) {
+                reportUnknownPredecessors(file, version);
+              }
               if (isCovered) {
                 BlockSalvage.readSegment(disk, segment, addSteps);
                 completeLogs.add(file.lastNumber());
@@ -244,6 +247,19 @@ record StrayFileSalvage(Disk disk, Manifest manifest) {
         && steps.getFirst() instanceof SalvageFile.Barrier barrier
         && barrier.composition().length == 0
         && !salvage.coversEdits(barrier.required());
+  }
+
+  /** Adds a note if {@code file}, of format 1 or 2, has edits that {@code version} lacks. */
+  private void reportUnknownPredecessors(FileNames.Numbered file, Version version)
+      throws IOException {
+    if (!SiteRanges.decode(ArchiveSegment.fromName(file).openBlocks(disk).getSummary())
+        .isCoveredBy(version)) {
+      new Quarantine(disk)
+          .addNote(
+              file
+                  + " does not list the edits that precede it; if its directory was copied only"
+                  + " in part, its edits are shown without those until you copy the rest or a peer supplies them");
+    }
   }
 
   /** Writes edits that wait for {@code predecessors}, and hold back those of no other file. */

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toCollection;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -37,6 +38,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reapplies salvaged edits as their predecessors return from other peers, and deletes a salvage
  * file once a checkpoint and the archive hold all of it. Used on the owner thread.
+ *
+ * <p>A reapplied edit is stored behind history gaps on which it may not depend. Only its salvage
+ * file records that, so the file stays until those gaps are filled.
  */
 final class SalvageQueue {
   private final DurableReplica replica;
@@ -55,7 +59,13 @@ final class SalvageQueue {
   /** For each file, the steps that have not been passed. */
   private final Map<String, List<Step>> remainingSteps = new LinkedHashMap<>();
 
-  /** The files that are not deleted yet. */
+  /** By the name of each unsent file, the edits on which all of its steps depend. */
+  private final Map<String, Version> predecessorsByName = new HashMap<>();
+
+  /** The files that are fully stored, and stay only because of {@link #hasUnrelatedGap}. */
+  private final Set<String> retainedNames = new LinkedHashSet<>();
+
+  /** The other files that are not deleted yet. */
   private final Set<String> fileNames = new LinkedHashSet<>();
 
   private boolean isArchiving;
@@ -74,10 +84,17 @@ final class SalvageQueue {
     this.disk = disk;
     this.environment = environment;
     notes = new Quarantine(disk).readNotes();
-    for (String name : SalvageFile.listNames(disk)) {
+    for (String listedName : SalvageFile.listNames(disk)) {
       try {
-        SalvageFile file = SalvageFile.read(disk, name);
+        SalvageFile file = SalvageFile.read(disk, listedName);
         if (file.manualId().equals(replica.getManifest().manualId())) {
+          boolean isUnsent =
+              file.steps().stream()
+                  .anyMatch(step -> isMissingEdit(step) || isMissingComposition(step));
+          String name = isUnsent ? SalvageFile.markUnsent(disk, listedName) : listedName;
+          if (SalvageFile.isUnsentName(name)) {
+            predecessorsByName.put(name, file.collectPredecessors().toEditRange().to());
+          }
           fileNames.add(name);
           waitingReplies.addAll(file.replies());
           for (Step step : file.steps()) {
@@ -159,6 +176,13 @@ final class SalvageQueue {
 
   /** Applies the edits that no barrier holds back. */
   void applyEdits() {
+    for (String name : List.copyOf(retainedNames)) {
+      if (!isArchiving && !hasUnrelatedGap(name)) {
+        retainedNames.remove(name);
+        fileNames.add(name);
+        archivedProgress = List.of();
+      }
+    }
     if (fileNames.isEmpty()) {
       return;
     }
@@ -218,14 +242,32 @@ final class SalvageQueue {
                 .thenCompose(new SalvagedHistory(replica)::fillGaps);
     return stored.thenCompose(
         isStored ->
-            isStored && isPassed ? deleteFile(name) : CompletableFuture.completedFuture(null));
+            isStored && isPassed
+                ? deleteOrRetainFile(name)
+                : CompletableFuture.completedFuture(null));
   }
 
-  private CompletableFuture<Void> deleteFile(String name) {
+  /** Returns whether {@code name} is unsent, and a history gap exceeds its predecessors. */
+  private boolean hasUnrelatedGap(String name) {
+    Version predecessors = predecessorsByName.get(name);
+    return predecessors != null
+        && replica.listHistoryGaps().stream()
+            .anyMatch(gap -> !SiteRanges.of(gap).isCoveredBy(predecessors));
+  }
+
+  private CompletableFuture<Void> deleteOrRetainFile(String name) {
+    // The checkpoint also makes the name of an unsent file durable.
     return replica
         .writeCheckpoint()
         .thenCompose(_ -> replica.flush())
-        .thenCompose(_ -> Tasks.runOnWorker(environment, () -> DiskFiles.deleteQuietly(disk, name)))
+        .thenCompose(
+            _ -> {
+              if (hasUnrelatedGap(name)) {
+                retainedNames.add(name);
+                return CompletableFuture.completedFuture(null);
+              }
+              return Tasks.runOnWorker(environment, () -> DiskFiles.deleteQuietly(disk, name));
+            })
         .thenRun(() -> fileNames.remove(name));
   }
 

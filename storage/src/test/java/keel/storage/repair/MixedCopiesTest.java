@@ -190,6 +190,18 @@ class MixedCopiesTest {
   }
 
   /** The first edit relabels chapter 0, and the second one {@code chapterIndex}. */
+  @Test
+  void archiveFileWithoutPredecessorsIsReported() throws IOException {
+    Replica author = join(runtime, replica, new MemoryDisk());
+    saveInserts(runtime, author, 1);
+    MemoryDisk copiedFiles = new MemoryDisk();
+    new ArchiveSegment(2, 0)
+        .writeEdits(copiedFiles, readMissing(runtime, author, replica.getSendableVersion()));
+
+    assertThat(openAfterCopy(copiedFiles, disk).getRepairStatus().notes())
+        .anyMatch(note -> note.contains("does not list the edits that precede it"));
+  }
+
   private void assertFileWithoutPredecessorsWaits(int chapterIndex) throws IOException {
     Replica firstAuthor = join(runtime, replica, new MemoryDisk());
     save(runtime, firstAuthor, new Operation.Relabel(Fixtures.getChapter(replica, 0), "first"));

@@ -74,9 +74,6 @@ class TableSpareTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-destroyed-table-hides-joiners-edits.md",
-      withExceptions = AssertionError.class)
   void ownEditIsShownAfterTwoTableLossesIfItsDependenciesAreHeld() throws IOException {
     Id edit = runtime.await(Fixtures.submitInsert(laptop, "own", null)).edit();
     Replica colleague = join(runtime, origin, new MemoryDisk());
@@ -88,6 +85,31 @@ class TableSpareTest {
     Replica rejoined = join(runtime, origin, destroyTableAndRepair(secondDisk));
 
     assertThat(rejoined.getDocument().getVersion().contains(edit)).isTrue();
+  }
+
+  @Test
+  void onlyUnsentSalvageFilesStayAcrossRestartsUntilTheHistoryArrives() throws IOException {
+    for (int index = 0; index < 4; index++) {
+      runtime.await(Fixtures.submitInsert(laptop, "x".repeat(SalvageWriter.FILE_BYTES / 2), null));
+    }
+    // This edit precedes the large ones, so the recent history of a join omits it.
+    saveInserts(runtime, origin, 1);
+    Fixtures.sendEdits(runtime, laptop, origin);
+    saveInserts(runtime, laptop, 1);
+    MemoryDisk repaired = destroyTableAndRepair(disk);
+    assertThat(SalvageFile.listNames(repaired)).hasSize(3);
+    join(runtime, origin, repaired);
+    runtime.runAllTasks();
+
+    MemoryDisk restartedDisk = repaired.copyAfterPowerLoss(runtime.random);
+    Replica restarted = startPeer(restartedDisk);
+    assertThat(SalvageFile.listNames(restartedDisk)).hasSize(1);
+
+    runtime.await(restarted.appendHistory(readMissing(runtime, origin, FixedVersion.EMPTY)));
+    restarted.runMaintenance();
+    runtime.runAllTasks();
+    assertThat(SalvageFile.listNames(restartedDisk)).isEmpty();
+    assertVerifies(restartedDisk);
   }
 
   /**
