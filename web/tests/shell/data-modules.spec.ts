@@ -58,3 +58,32 @@ for (const [title, key, notice] of [
     expect(await peer.exportNodes()).toEqual(before);
   });
 }
+
+async function writePublication(): Promise<string> {
+  const path = test.info().outputPath("pm.xml");
+  const title = `<identAndStatusSection><pmAddress><pmAddressItems><pmTitle>Tug</pmTitle></pmAddressItems></pmAddress></identAndStatusSection>`;
+  const entry = `<pmEntry><pmEntryTitle>Systems</pmEntryTitle><externalPubRef><externalPubRefIdent><externalPubTitle>Pumps</externalPubTitle></externalPubRefIdent></externalPubRef></pmEntry>`;
+  await writeFile(path, `<pm>${title}<content>${entry}</content></pm>`);
+  return path;
+}
+
+for (const [title, key, number] of [
+  ["Tug", "Control+Enter", "2"],
+  ["1 Systems", "Control+Enter", "2"],
+  ["1 Systems", "Control+Shift+Enter", "1.1"],
+] as const) {
+  test(`${key} on “${title}” adds an entry to the publication`, async ({
+    startPeers,
+    openEditor,
+  }) => {
+    const [peer] = await startPeers(await writePublication(), 1);
+    const page = await openEditor(peer, "Ada", await peer.findNodeId("Systems"));
+    await getRow(page, title).click();
+    await pressKeys(page, key, "Enter");
+    await expect.poll(() => peer.exportText("xml")).toContain("New section");
+    await expect(getRow(page, `${number} New section`)).toBeVisible();
+    const xml = await peer.exportText("xml");
+    expect(xml).toMatch(/<content>[^]*New section[^]*<\/content>/);
+    expect(xml).not.toMatch(/<(title|para|levelledPara)\b/);
+  });
+}

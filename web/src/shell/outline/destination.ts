@@ -30,7 +30,8 @@ export async function findDestination(
 }
 
 async function findBody(api: ApiClient, row: PlacedNode, target: NodeSummary): Promise<NodeId> {
-  if (row.isSection && !BODY_SECTION_TYPES.has(row.type)) return target.id;
+  const isPublicationEntry = target.type === "pm" && row.type === "pmEntry";
+  if (row.isSection && !BODY_SECTION_TYPES.has(row.type) && !isPublicationEntry) return target.id;
   const isWrapper = ({ id, type }: NodeSummary) =>
     id === target.labelNode || type === "content" || SECTION_PARENT_TYPES.has(type);
   for (let parent = target.id; ;) {
@@ -41,6 +42,7 @@ async function findBody(api: ApiClient, row: PlacedNode, target: NodeSummary): P
       (child) => child && (child.hasRow === true || isWrapper(child)),
     );
     if (!last || last.hasRow) return target.id;
+    if (isPublicationEntry && last.type === "content") return last.id;
     if (SECTION_PARENT_TYPES.has(last.type)) return last.id;
     parent = last.id;
   }

@@ -27,6 +27,13 @@ const SUBSECTION_TYPES = new Map([
   ["sect4", "sect5"],
   ["dmodule", "levelledPara"],
   ["levelledPara", "levelledPara"],
+  ["pm", "pmEntry"],
+  ["pmEntry", "pmEntry"],
+]);
+
+const MODULE_NAMES = new Map([
+  ["dmodule", "data module"],
+  ["pm", "publication module"],
 ]);
 
 export function isMovable(row: OutlineRow): boolean {
@@ -73,9 +80,9 @@ export class OutlineEditor {
     const latest = unsavedSections.value.at(-1);
     const row = latest?.selectedId === selected.id ? latest : selected;
     const isInside = isSubsection || row.parent === null;
-    if (!isInside && row.type === "dmodule") {
-      const message =
-        "Nothing was changed: a new data module needs a code and a status. Import it, or add a subsection.";
+    const moduleName = MODULE_NAMES.get(row.type);
+    if (!isInside && moduleName) {
+      const message = `Nothing was changed: a new ${moduleName} needs a code and a status. Import it, or add a subsection.`;
       throw new ApiError(400, "bad_request", message);
     }
     if (!isInside && !this.model.isBlocked) {
@@ -87,9 +94,10 @@ export class OutlineEditor {
       );
     }
     const type = isInside ? (SUBSECTION_TYPES.get(row.type) ?? "section") : row.type;
-    const node = { type, label: NEW_SECTION_LABEL, children: [{ type: "para" }] };
+    const children = type === "pmEntry" ? [] : [{ type: "para" }];
+    const node = { type, label: NEW_SECTION_LABEL, children };
     let parent = isInside ? row.id : row.parent!;
-    if (row.type === "dmodule") {
+    if (moduleName) {
       parent = await retryUntilAnswered(() =>
         findDestination(workspace.api, { type, isSection: true }, selected),
       );

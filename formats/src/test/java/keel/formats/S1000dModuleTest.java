@@ -105,6 +105,30 @@ class S1000dModuleTest {
   }
 
   @Test
+  void newEntryIsACommentUntilItListsAModule() throws IOException {
+    Document document = importVerifiedModules(true);
+    applyEdit(
+        document,
+        new Operation.Insert(
+            listIds(document, "content").getFirst(),
+            Position.LAST,
+            NodeContent.of("pmEntry", "Deck", "")));
+    assertThat(XmlFixture.exportFiles(document).get("pm.xml"))
+        .containsOnlyOnce("</pmEntry>")
+        .contains("<!-- pmEntry: Deck -->");
+
+    applyEdit(
+        document,
+        new Operation.Move(
+            listIds(document, "dmodule").getFirst(),
+            listIds(document, "pmEntry").getLast(),
+            Position.LAST));
+
+    assertThat(XmlFixture.exportFiles(document).get("pm.xml"))
+        .containsIgnoringWhitespaces("<pmEntry><pmEntryTitle>Deck</pmEntryTitle><dmRef>");
+  }
+
+  @Test
   void moduleIsVerifiedAgainOnceItHasItsImportedContent() throws IOException {
     Document document = importVerifiedModules(true);
     Id paragraph = findNode(document, "45 Nm").id();

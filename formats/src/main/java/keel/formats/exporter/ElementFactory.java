@@ -131,7 +131,9 @@ final class ElementFactory {
     element.scope = context.reuseDepth > 0 ? parent.scope : layout.computeScope(node, parent.scope);
     if (new TitleOverride(node.id(), null).equals(context.override)) {
       appendChildren(node, index.readChildren(node.id()), parent, context, siblings);
-    } else if (targetVocabulary == Vocabulary.S1000D && modules.isStaleReference(node)) {
+    } else if (targetVocabulary == Vocabulary.S1000D
+        && (modules.isStaleReference(node)
+            || (!node.id().equals(parent.nodeId) && modules.isEmptyEntry(node)))) {
       siblings.add(presented.createComment(node));
     } else if (context.reuseDepth > 0 || layout.isPresented(node)) {
       appendPresented(node, element, context, siblings);

@@ -45,6 +45,21 @@ final class ModuleReferences {
         && node.id().compareTo(module.node().id()) < 0;
   }
 
+  /** Returns whether {@code node} is a new entry that lists nothing yet, which S1000D forbids. */
+  boolean isEmptyEntry(NodeView node) {
+    if (!node.type().equals("pmEntry")) {
+      return false;
+    }
+    boolean[] isEmpty = {true};
+    index.document.walkSubtree(
+        node.id(),
+        (descendant, _) -> {
+          isEmpty[0] &= descendant.type().equals("pmEntry");
+          return isEmpty[0];
+        });
+    return isEmpty[0];
+  }
+
   /** Returns {@code element}, which stands for {@code node}, with the reference that it lacks. */
   List<XmlNode> addReference(NodeView node, XmlNode element, XmlNode parent) {
     if (!isModule(node) || node.id().equals(index.ancestors.getFirst().id())) {

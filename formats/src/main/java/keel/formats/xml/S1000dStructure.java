@@ -24,6 +24,9 @@ public final class S1000dStructure {
     List<XmlNode> result = new ArrayList<>();
     List<XmlNode> looseItems = null;
     for (XmlNode child : children) {
+      if (element.name.equals("pmEntry") && child.name.equals(Titles.DEFAULT_NAME)) {
+        child.name = "pmEntryTitle";
+      }
       boolean isProcedure = child.name.equals("procedure") && !element.name.equals("content");
       boolean isItem = child.name.equals("proceduralStep") || child.name.equals("listItem");
       if (isItem && (LISTS.contains(element.name) || element.name.equals("listItem"))) {
