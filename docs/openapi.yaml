@@ -1120,6 +1120,7 @@ components:
       properties:
         items: { type: array, items: { $ref: "#/components/schemas/NamedChange" } }
         next: { type: [string, "null"] }
+        isDateAmbiguous: { type: boolean, description: "As in `RenderedSection`; absent if false" }
     ContentsEntry:
       allOf: [{ $ref: "#/components/schemas/Summary" }]
       type: object
@@ -1128,9 +1129,10 @@ components:
         depth: { type: integer }
     RenderedSection:
       type: object
-      required: [caption, hasNode, isMultiFile, section, procedures, contents, html]
+      required: [caption, isDateAmbiguous, hasNode, isMultiFile, section, procedures, contents, html]
       properties:
         caption: { type: string, description: Names the release or date }
+        isDateAmbiguous: { type: boolean, description: "The authors' clocks disagree about `asOf` or `sinceTime`, and no majority decides" }
         hasNode: { type: boolean, description: "False if the state lacks the node, and the section is that of an ancestor" }
         isMultiFile: { type: boolean, description: The section is in a DITA map or an S1000D publication }
         section: { $ref: "#/components/schemas/Location" }

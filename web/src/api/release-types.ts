@@ -42,6 +42,8 @@ export function createStateQuery(state: ManualState, baseline: ManualState | nul
 export interface RenderedSection {
   /** Identifies the state, as on a printout. */
   caption: string;
+  /** Whether the authors' clocks disagree about the date, and no majority decides. */
+  isDateAmbiguous: boolean;
   /** False if the state lacks the requested node, and `section` is an ancestor of it. */
   hasNode: boolean;
   /** Whether the section is in a DITA map or an S1000D publication, which is many files. */

@@ -138,6 +138,12 @@ export function Viewer({ workspace, view }: ViewerProps) {
             <Icon name={view.state.release ? "tag" : "clock"} />
             <strong>{title}</strong>
             <span class="badge">read only</span>
+            {reply?.isDateAmbiguous && (
+              <span>
+                The computers’ clocks disagree about this date, so this may have later edits or lack
+                earlier ones.
+              </span>
+            )}
             {reply?.hasNode === false && <span>What you opened is not in this version.</span>}
           </div>
           {reply ? (

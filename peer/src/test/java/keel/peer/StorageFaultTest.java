@@ -206,7 +206,7 @@ class StorageFaultTest {
     }
   }
 
-  private static <T> T awaitOn(ExecutorService owner, Supplier<CompletableFuture<T>> call)
+  static <T> T awaitOn(ExecutorService owner, Supplier<CompletableFuture<T>> call)
       throws Exception {
     return CompletableFuture.completedFuture(null).thenComposeAsync(_ -> call.get(), owner).get();
   }

@@ -17,14 +17,21 @@ import org.jspecify.annotations.Nullable;
  * @param source null for the present state
  * @param title names the state in a sentence
  * @param caption identifies the state on an export; empty for none
+ * @param isAmbiguous whether it stands for a date about which the authors' clocks disagree
  */
 public record SelectedState(
-    DocumentSnapshot snapshot, @Nullable PastState source, String title, String caption) {
+    DocumentSnapshot snapshot,
+    @Nullable PastState source,
+    String title,
+    String caption,
+    boolean isAmbiguous) {
   private static final DateTimeFormatter TIME_FORMAT =
       new DateTimeFormatterBuilder()
           .appendPattern("uuuu-MM-dd HH:mm 'UTC'")
           .appendOffset("+HH:MM", "")
           .toFormatter(Locale.ROOT);
+
+  private static final String AMBIGUITY_NOTICE = " (uncertain: the computers’ clocks disagree)";
 
   static SelectedState fromRelease(PastState source, Release release) {
     String time =
@@ -34,12 +41,16 @@ public record SelectedState(
         source.createSnapshot(),
         source,
         release.name(),
-        release.name() + ", issued " + time + issuer);
+        release.name() + ", issued " + time + issuer,
+        /* isAmbiguous= */ false);
   }
 
   static SelectedState fromTime(
-      DocumentSnapshot snapshot, @Nullable PastState source, OffsetDateTime time) {
-    String title = TIME_FORMAT.format(time);
-    return new SelectedState(snapshot, source, title, "Not a release: as of " + title);
+      DocumentSnapshot snapshot,
+      @Nullable PastState source,
+      OffsetDateTime time,
+      boolean isAmbiguous) {
+    String title = TIME_FORMAT.format(time) + (isAmbiguous ? AMBIGUITY_NOTICE : "");
+    return new SelectedState(snapshot, source, title, "Not a release: as of " + title, isAmbiguous);
   }
 }

@@ -67,7 +67,9 @@ public abstract class StateReader {
   public final SelectedState openState(StateSelector selector, History history) {
     return switch (selector) {
       case StateSelector.Present(boolean isDated) ->
-          isDated ? openPresent(history) : new SelectedState(history.present(), null, "now", "");
+          isDated
+              ? openPresent(history)
+              : new SelectedState(history.present(), null, "now", "", /* isAmbiguous= */ false);
       case StateSelector.Released(String reference) -> {
         Release release = history.present().getReleases().getRelease(reference);
         yield SelectedState.fromRelease(openRelease(release, history), release);
@@ -145,7 +147,10 @@ public abstract class StateReader {
 
   private static SelectedState openPresent(History history) {
     return SelectedState.fromTime(
-        history.present(), null, OffsetDateTime.now(ZoneId.systemDefault()));
+        history.present(),
+        null,
+        OffsetDateTime.now(ZoneId.systemDefault()),
+        /* isAmbiguous= */ false);
   }
 
   private PastState openRelease(Release release, History history) {
@@ -166,7 +171,8 @@ public abstract class StateReader {
   }
 
   private SelectedState openDated(OffsetDateTime time, History history) {
-    Version version = findVersion(time.toInstant().toEpochMilli(), history);
+    DatedVersion dated = findVersion(time.toInstant().toEpochMilli(), history);
+    Version version = dated.version();
     if (!version.contains(history.present().getRootId())) {
       throw new HttpException(
           HttpResponseStatus.NOT_FOUND, "before_creation", "the manual was created after " + time);
@@ -174,20 +180,18 @@ public abstract class StateReader {
     String key = "date-" + HexFormat.of().toHexDigits(version.getDigest());
     PastState state = cache.findState(key);
     state = state != null ? state : buildState(key, version, history, _ -> {});
-    return SelectedState.fromTime(state.createSnapshot(), state, time);
+    return SelectedState.fromTime(state.createSnapshot(), state, time, dated.isAmbiguous());
   }
 
-  private Version findVersion(long timeMillis, History history) {
+  private DatedVersion findVersion(long timeMillis, History history) {
     if (versionsByTime.size() > MAX_DATED_VERSION_COUNT) {
       versionsByTime.clear();
     }
-    return versionsByTime
-        .compute(
-            timeMillis,
-            (_, known) ->
-                known == null
-                    ? DatedVersion.findVersion(history, timeMillis)
-                    : known.updateVersion(history))
-        .version();
+    return versionsByTime.compute(
+        timeMillis,
+        (_, known) ->
+            known == null
+                ? DatedVersion.findVersion(history, timeMillis)
+                : known.updateVersion(history));
   }
 }

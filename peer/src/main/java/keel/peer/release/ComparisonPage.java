@@ -57,6 +57,9 @@ public record ComparisonPage(String cursor, int limit) {
     }
     json.writeEndArray();
     Json.writeNullableField(json, "next", next);
+    if (listing.state.isAmbiguous() || listing.baseline.isAmbiguous()) {
+      json.writeBooleanField("isDateAmbiguous", true);
+    }
     return next != null;
   }
 }

@@ -70,6 +70,9 @@ final class SectionResource implements Handler {
           exchange.sendJson(
               json -> {
                 json.writeStringField("caption", state.caption());
+                json.writeBooleanField(
+                    "isDateAmbiguous",
+                    state.isAmbiguous() || (earlier != null && earlier.isAmbiguous()));
                 json.writeBooleanField("hasNode", node.id().equals(id));
                 writeOutline(json, presenter, section);
                 json.writeStringField("html", html);

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongToIntFunction;
 import java.util.stream.LongStream;
 import keel.core.Edit;
 
@@ -21,10 +22,19 @@ final class ClockVote {
   /** Clocks that differ by less are taken to agree. */
   private static final long MAX_SKEW_MILLIS = 60_000;
 
+  /**
+   * @param isAmbiguous whether as many devices support another cut, which dates an edit with a
+   *     disagreeing clock differently
+   */
+  record Result(long timestamp, boolean isAmbiguous) {}
+
   private final long timeMillis;
   private final LongArrayList candidates = new LongArrayList();
   private final Map<Long, Integer> deviceIdsBySite = new HashMap<>();
   private long maxTimestamp;
+
+  /** The candidates for which {@link #isClockBehind} holds. */
+  private final LongArrayList skewedCandidates = new LongArrayList();
 
   /** The edits that are late by a clock which agrees with their timestamp. */
   private final LongArrayList lateTimestamps = new LongArrayList();
@@ -66,6 +76,9 @@ final class ClockVote {
     }
     if (edit.timestamp() > getMinTimestamp() && edit.wallClockMillis() <= timeMillis) {
       candidates.add(edit.timestamp());
+      if (isClockBehind(edit)) {
+        skewedCandidates.add(edit.timestamp());
+      }
       maxTimestamp = Math.max(maxTimestamp, edit.timestamp() + MAX_SKEW_MILLIS * MICROS_PER_MILLI);
     }
   }
@@ -84,7 +97,7 @@ final class ClockVote {
   }
 
   /** Call it after both passes, if there are candidates. */
-  long selectTimestamp() {
+  Result selectTimestamp() {
     long[] early = candidates.longStream().sorted().toArray();
     long[] late = lateTimestamps.longStream().sorted().toArray();
     // The cuts from which on, and before which, the clock of a device is right.
@@ -103,14 +116,25 @@ final class ClockVote {
     }
     long[] sortedStarts = starts.longStream().sorted().toArray();
     long[] sortedEnds = ends.longStream().sorted().toArray();
-    return LongStream.concat(LongStream.of(getMinTimestamp()), LongStream.of(early))
-        .boxed()
-        .max(
-            Comparator.<Long>comparingInt(
-                    cut -> countUpTo(sortedStarts, cut) - countUpTo(sortedEnds, cut))
-                .thenComparingInt(cut -> countUpTo(early, cut) - countUpTo(late, cut))
-                .thenComparing(Comparator.reverseOrder()))
-        .orElseThrow();
+    LongToIntFunction voteCounter =
+        cut -> countUpTo(sortedStarts, cut) - countUpTo(sortedEnds, cut);
+    long[] cuts =
+        LongStream.concat(LongStream.of(getMinTimestamp()), LongStream.of(early)).toArray();
+    int maxVoteCount = LongStream.of(cuts).mapToInt(voteCounter).max().orElseThrow();
+    long[] tiedCuts =
+        LongStream.of(cuts).filter(cut -> voteCounter.applyAsInt(cut) == maxVoteCount).toArray();
+    return new Result(
+        LongStream.of(tiedCuts)
+            .boxed()
+            .max(
+                Comparator.<Long>comparingInt(cut -> countUpTo(early, cut) - countUpTo(late, cut))
+                    .thenComparing(Comparator.reverseOrder()))
+            .orElseThrow(),
+        skewedCandidates
+            .longStream()
+            .anyMatch(
+                timestamp ->
+                    tiedCuts[0] < timestamp && timestamp <= tiedCuts[tiedCuts.length - 1]));
   }
 
   /** Returns how many of the ascending {@code values} are at most {@code max}. */

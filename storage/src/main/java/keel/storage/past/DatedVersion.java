@@ -19,8 +19,10 @@ import keel.core.Version;
  *
  * @param maxTimestamp the highest timestamp with which an edit after the time affects the result
  * @param scanned the edits that were considered
+ * @param isAmbiguous whether clocks disagree about the time, and no majority of devices decides
  */
-public record DatedVersion(long timeMillis, long maxTimestamp, Version version, Version scanned) {
+public record DatedVersion(
+    long timeMillis, long maxTimestamp, Version version, Version scanned, boolean isAmbiguous) {
   /** Reads every edit; fails with {@code HISTORY_UNAVAILABLE} if one is not stored. */
   public static DatedVersion findVersion(History history, long timeMillis) {
     ClockVote vote = new ClockVote(timeMillis);
@@ -31,15 +33,17 @@ public record DatedVersion(long timeMillis, long maxTimestamp, Version version, 
               vote.addCandidate(edit);
               return edit.timestamp() <= vote.getMinTimestamp();
             });
+    boolean isAmbiguous = false;
     if (vote.hasCandidates()) {
       forEachEdit(history, version, vote::countEdit);
-      long cut = vote.selectTimestamp();
+      ClockVote.Result cut = vote.selectTimestamp();
+      isAmbiguous = cut.isAmbiguous();
       CausalCut selected = new CausalCut(version);
       forEachEdit(
           history,
           version,
           edit -> {
-            if (edit.timestamp() <= cut
+            if (edit.timestamp() <= cut.timestamp()
                 && (edit.wallClockMillis() <= timeMillis || !ClockVote.isClockBehind(edit))) {
               selected.addEdit(edit);
             }
@@ -50,7 +54,8 @@ public record DatedVersion(long timeMillis, long maxTimestamp, Version version, 
         timeMillis,
         vote.getMaxTimestamp(),
         version,
-        FixedVersion.copyOf(history.present().getVersion()));
+        FixedVersion.copyOf(history.present().getVersion()),
+        isAmbiguous);
   }
 
   /** As {@link #findVersion}, but reads only the new edits unless one of them is early. */
@@ -66,7 +71,11 @@ public record DatedVersion(long timeMillis, long maxTimestamp, Version version, 
         });
     return earlyEdits.isEmpty()
         ? new DatedVersion(
-            timeMillis, maxTimestamp, version, FixedVersion.copyOf(history.present().getVersion()))
+            timeMillis,
+            maxTimestamp,
+            version,
+            FixedVersion.copyOf(history.present().getVersion()),
+            isAmbiguous)
         : findVersion(history, timeMillis);
   }
 

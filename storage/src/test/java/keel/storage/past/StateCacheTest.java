@@ -42,6 +42,7 @@ import keel.storage.file.Failures;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -331,6 +332,32 @@ class StateCacheTest {
     Fixtures.sendEdits(runtime, slow, origin);
     assertThat(DatedVersion.findVersion(captureHistory(origin), timeMillis).version().getDigest())
         .isEqualTo(expectedDigest);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "86400,10,false,true",
+    "86400,1,false,true",
+    "86400,10,true,false",
+    "5,10,false,false"
+  })
+  void dateIsAmbiguousIfNoMajorityDecidesBetweenClocks(
+      int skewSeconds, int slowEditCount, boolean hasThirdAuthor, boolean expectedAmbiguity) {
+    Replica third = joinWithHistory();
+    Replica slow = joinWithHistory();
+    long timeMillis = runtime.nowMillis + 1000;
+    saveAt(timeMillis + 1000, 3);
+    Fixtures.saveInserts(runtime, third, hasThirdAuthor ? 1 : 0);
+    List.of(origin, third).forEach(peer -> Fixtures.sendEdits(runtime, peer, slow));
+    runtime.nowMillis -= skewSeconds * 1000L;
+    Fixtures.saveInserts(runtime, slow, slowEditCount);
+    Fixtures.sendEdits(runtime, slow, origin);
+
+    DatedVersion dated = DatedVersion.findVersion(captureHistory(origin), timeMillis);
+
+    assertThat(dated.isAmbiguous()).isEqualTo(expectedAmbiguity);
+    assertThat(dated.updateVersion(captureHistory(origin)).isAmbiguous())
+        .isEqualTo(expectedAmbiguity);
   }
 
   @Test
