@@ -1575,11 +1575,12 @@ components:
         lastSeen: { type: string }
     Holder:
       allOf: [{ $ref: "#/components/schemas/Device" }]
-      required: [holds, reachable, fetching]
+      required: [holds, reachable, fetching, copyCount]
       properties:
         holds: { type: boolean, description: The device has confirmed that the edit is durable on it }
         reachable: { type: boolean, description: "It has just answered. If not, `holds` false means that it may or may not hold the edit" }
         fetching: { type: boolean, description: It still lacked some history or pictures }
+        copyCount: { type: integer, description: "The known plain copies of its directory. `holds` is true only if all have confirmed; otherwise `reachable` describes one that has not" }
     RevocationRequest:
       type: object
       required: [adminKey, devices, lostSince]

@@ -110,6 +110,7 @@ export interface Holder extends Device {
   holds: boolean;
   reachable: boolean;
   fetching: boolean;
+  copyCount: number;
 }
 
 export interface Member {

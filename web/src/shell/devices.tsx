@@ -97,6 +97,8 @@ function HolderGroup(props: { title: string; holders: Holder[]; explanation?: st
       <ul class="people">
         {props.holders.map((holder) => (
           <DeviceRow key={holder.id} device={holder} isConnected={holder.reachable}>
+            {holder.copyCount > 1 &&
+              `Its data directory has ${holder.copyCount} copies, and each must confirm. `}
             {holder.holds && holder.fetching && "Some older edits or pictures had not arrived."}
           </DeviceRow>
         ))}

@@ -71,7 +71,10 @@ final class HoldersCommand implements Callable<Integer> {
       if (reply.isTrue(device + "/holds")) {
         answer = reply.isTrue(device + "/fetching") ? "yes, fetching" : "yes";
       }
-      output.writeLine(table.formatRow(device, isReachable, answer));
+      long copyCount = reply.getNumber(device + "/copyCount");
+      output.writeLine(
+          table.formatRow(device, isReachable, answer)
+              + (copyCount > 1 ? " (" + copyCount + " copies of one directory)" : ""));
     }
   }
 }

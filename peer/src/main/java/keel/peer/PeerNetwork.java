@@ -3,6 +3,9 @@ package keel.peer;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +32,7 @@ import keel.peer.sync.Synchronizer;
 import keel.replication.PeerAddress;
 import keel.replication.ReplicationStatus;
 import keel.replication.engine.Replicator;
+import keel.replication.holding.DirectoryLocation;
 import keel.replication.holding.Holding;
 import keel.storage.Replica;
 import org.jspecify.annotations.Nullable;
@@ -208,8 +212,22 @@ final class PeerNetwork implements NetworkControl {
         () -> replica.flush().thenCompose(_ -> blobs.updateReferences(true));
     transport
         .getOwnDevice()
-        .thenAccept(device -> synchronizer.startReceipts(device.high(), flusher));
+        .thenAccept(device -> synchronizer.startReceipts(device.high(), readLocation(), flusher));
     return blobs;
+  }
+
+  private DirectoryLocation readLocation() {
+    Path directory = options.dataDirectory().toAbsolutePath().normalize();
+    String hostAndPath = DeviceNames.readHostName() + ":" + directory;
+    try {
+      BasicFileAttributes key =
+          Files.readAttributes(
+              directory.resolve(NettyTransport.DEVICE_KEY_FILE_NAME), BasicFileAttributes.class);
+      // fileKey is null on Windows, where a copy has a new creationTime.
+      return new DirectoryLocation(hostAndPath, key.fileKey() + " " + key.creationTime());
+    } catch (IOException e) {
+      return new DirectoryLocation(hostAndPath, hostAndPath);
+    }
   }
 
   @Override

@@ -21,7 +21,7 @@ public final class DeviceNames {
         + dataDirectory.toAbsolutePath().normalize().getFileName();
   }
 
-  private static String readHostName() {
+  public static String readHostName() {
     try {
       return Files.readString(Path.of("/proc/sys/kernel/hostname")).strip();
     } catch (IOException e) {

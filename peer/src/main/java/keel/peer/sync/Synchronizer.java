@@ -16,6 +16,7 @@ import keel.replication.ReplicationStatus;
 import keel.replication.Scheduler;
 import keel.replication.engine.Replicator;
 import keel.replication.engine.StoredState;
+import keel.replication.holding.DirectoryLocation;
 import keel.storage.CheckpointReceiver;
 import keel.storage.Replica;
 import keel.storage.ReplicaListener;
@@ -30,10 +31,12 @@ public final class Synchronizer {
   public static final String ADDRESS_FILE_NAME = "peers";
 
   private static final String RECEIPT_FILE_NAME = "receipts";
+  private static final String IDENTITY_FILE_NAME = "copy-id";
 
   private final StorageAdapter adapter;
   private final AddressFile addressFile;
   private final AddressFile receiptFile;
+  private final AddressFile identityFile;
   private final Replicator replicator;
   private final CompletableFuture<Replica> replica = new CompletableFuture<>();
 
@@ -48,6 +51,8 @@ public final class Synchronizer {
         new AddressFile(directory, ADDRESS_FILE_NAME, environment, adapter::hasManual, listener);
     this.receiptFile =
         new AddressFile(directory, RECEIPT_FILE_NAME, environment, adapter::hasManual, listener);
+    this.identityFile =
+        new AddressFile(directory, IDENTITY_FILE_NAME, environment, adapter::hasManual, listener);
     this.replicator =
         new Replicator(adapter, addressFile, scheduler, environment.random(), listener);
   }
@@ -176,8 +181,9 @@ public final class Synchronizer {
    *
    * @param flusher completes once every edit so far is durable, and its missing blobs are counted
    */
-  public void startReceipts(long deviceKey, Supplier<CompletableFuture<Void>> flusher) {
-    replicator.getHoldings().start(deviceKey, flusher, receiptFile);
+  public void startReceipts(
+      long deviceKey, DirectoryLocation location, Supplier<CompletableFuture<Void>> flusher) {
+    replicator.getHoldings().start(deviceKey, location, flusher, receiptFile, identityFile);
   }
 
   /** Stops replication and saves the addresses. The caller then closes the replica. */
@@ -186,6 +192,7 @@ public final class Synchronizer {
     adapter.cancelJoin();
     addressFile.writePending();
     receiptFile.writePending();
+    identityFile.writePending();
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // A failed join is reported by its chunks.

@@ -10,12 +10,37 @@ import keel.core.ByteWriter;
  * @param holdsEdit whether the edit, and so every edit that its author had, was durable there
  * @param isFetching whether it then still lacked some history or pictures
  * @param reportMillis when it said so, by its own clock
+ * @param copyCount the number of known copies of the data directory that this report combines
  */
 public record Holding(
-    long deviceKey, boolean isCurrent, boolean holdsEdit, boolean isFetching, long reportMillis) {
+    long deviceKey,
+    boolean isCurrent,
+    boolean holdsEdit,
+    boolean isFetching,
+    long reportMillis,
+    int copyCount) {
   private static final int IS_CURRENT = 1;
   private static final int HOLDS_EDIT = 2;
   private static final int IS_FETCHING = 4;
+
+  /** Creates the report of one copy. */
+  public Holding(
+      long deviceKey, boolean isCurrent, boolean holdsEdit, boolean isFetching, long reportMillis) {
+    this(deviceKey, isCurrent, holdsEdit, isFetching, reportMillis, 1);
+  }
+
+  /** Combines the reports of different copies. A device holds an edit only if all of them do. */
+  static Holding combineCopies(Holding first, Holding second) {
+    boolean isFirst = first.holdsEdit == second.holdsEdit ? first.isCurrent : !first.holdsEdit;
+    Holding selected = isFirst ? first : second;
+    return new Holding(
+        selected.deviceKey,
+        selected.isCurrent,
+        selected.holdsEdit,
+        first.isFetching || second.isFetching,
+        selected.reportMillis,
+        first.copyCount + second.copyCount);
+  }
 
   static Holding readFrom(ByteReader reader) {
     long deviceKey = reader.readLong();

@@ -1,6 +1,9 @@
 package keel.replication.holding;
 
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -25,13 +28,13 @@ public final class Holdings {
   private static final long SAVE_INTERVAL_MILLIS = 10_000;
 
   private record Device(
-      long key,
+      CopyIdentity identity,
       Supplier<CompletableFuture<Void>> flusher,
       AddressStore store,
       ReceiptSender sender) {}
 
   private final class Census implements Tally {
-    final Map<Long, Holding> reports = new LinkedHashMap<>();
+    final Map<CopyKey, Holding> reports = new LinkedHashMap<>();
     private final Id edit;
 
     Census(Id edit) {
@@ -41,25 +44,32 @@ public final class Holdings {
     /** A remote edit is shown before it is synced, so the answer waits for the sync. */
     @Override
     public CompletableFuture<?> addOwnAnswer() {
-      table.getReceipts().forEach(receipt -> addReport(receipt.describeEdit(edit)));
+      table
+          .getReceipts()
+          .forEach((copy, receipt) -> addReport(copy.copyId(), receipt.describeEdit(edit)));
       if (device == null) {
         return CompletableFuture.completedFuture(null);
       }
-      long key = device.key;
+      long key = device.identity.deviceKey();
+      long copyId = device.identity.getKey().copyId();
+      for (long ancestorId : device.identity.listAncestorIds()) {
+        // With reportMillis=0, any report of the ancestor itself replaces this one.
+        addReport(ancestorId, new Holding(key, false, false, false, 0));
+      }
       boolean holdsEdit = context.replica.getSendableVersion().contains(edit);
       long nowMillis = context.scheduler.getWallClockMillis();
       return device
           .flusher
           .get()
           .thenRunAsync(
-              () -> addReport(new Holding(key, true, holdsEdit, isFetching(), nowMillis)),
+              () -> addReport(copyId, new Holding(key, true, holdsEdit, isFetching(), nowMillis)),
               context.scheduler);
     }
 
     @Override
     public void addAnswer(Connection neighbor, ByteReader answer) {
       while (answer.hasRemaining()) {
-        addReport(Holding.readFrom(answer));
+        addReport(answer.readLong(), Holding.readFrom(answer));
       }
     }
 
@@ -70,11 +80,28 @@ public final class Holdings {
 
     @Override
     public void writeAnswer(ByteWriter writer) {
-      reports.values().forEach(report -> report.writeTo(writer));
+      reports.forEach(
+          (copy, report) -> {
+            writer.writeLong(copy.copyId());
+            report.writeTo(writer);
+          });
     }
 
-    private void addReport(Holding report) {
-      reports.merge(report.deviceKey(), report, Holding::selectReport);
+    private void addReport(long copyId, Holding report) {
+      reports.merge(new CopyKey(report.deviceKey(), copyId), report, Holding::selectReport);
+    }
+
+    Map<Long, Holding> combineByDevice() {
+      Map<Long, Holding> combined = new HashMap<>();
+      reports.forEach(
+          (copy, report) -> {
+            if (copy.copyId() != CopyKey.UNKNOWN_COPY_ID) {
+              combined.merge(copy.deviceKey(), report, Holding::combineCopies);
+            }
+          });
+      // A receipt of format 3 counts only if its device has not reported since the upgrade.
+      reports.forEach((copy, report) -> combined.putIfAbsent(copy.deviceKey(), report));
+      return combined;
     }
   }
 
@@ -100,14 +127,40 @@ public final class Holdings {
    * @param deviceKey what {@link keel.replication.Link#getDeviceKey} returns on the other peers
    * @param flusher completes once every edit so far is durable, and its missing blobs are counted
    * @param store keeps the neighbours' receipts
+   * @param identityStore keeps what distinguishes this directory from its copies
    */
-  public void start(long deviceKey, Supplier<CompletableFuture<Void>> flusher, AddressStore store) {
-    device = new Device(deviceKey, flusher, store, new ReceiptSender(context, deviceKey, flusher));
+  public void start(
+      long deviceKey,
+      DirectoryLocation location,
+      Supplier<CompletableFuture<Void>> flusher,
+      AddressStore store,
+      AddressStore identityStore) {
+    CopyIdentity identity = updateIdentity(deviceKey, location, identityStore);
+    device =
+        new Device(
+            identity, flusher, store, new ReceiptSender(context, identity.getKey(), flusher));
     try {
       table.restoreReceipts(store.readState());
     } catch (MalformedDataException e) {
       context.reportWarning("ignored the stored receipts: " + e.getMessage());
     }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The store reports its own failure.
+  private CopyIdentity updateIdentity(
+      long deviceKey, DirectoryLocation location, AddressStore store) {
+    byte[] state = store.readState();
+    CopyIdentity identity;
+    try {
+      identity = CopyIdentity.resolveIdentity(state, deviceKey, location);
+    } catch (MalformedDataException e) {
+      context.reportWarning("ignored the stored copy id: " + e.getMessage());
+      identity = CopyIdentity.create(deviceKey, location, List.of());
+    }
+    if (!Arrays.equals(state, identity.encode())) {
+      store.writeState(identity.encode());
+    }
+    return identity;
   }
 
   /** Yields the reports by device key. A device of which no reachable peer has one is absent. */
@@ -121,7 +174,7 @@ public final class Holdings {
         Polls.Topic.EDIT,
         question.toByteArray(),
         census,
-        () -> result.complete(Map.copyOf(census.reports)));
+        () -> result.complete(census.combineByDevice()));
     return result;
   }
 

@@ -18,7 +18,7 @@ import keel.replication.wire.MessageType;
 
 /**
  * Tells the neighbours in the tree what is durable here, so that they can answer for this device
- * once it has left. After the first, a receipt has only the changed counters.
+ * once it has left. The first receipt has the copy id, and a later one only the changed counters.
  */
 final class ReceiptSender {
   /** The pause after a receipt is proportional to its size: 100 bytes a second for each link. */
@@ -35,7 +35,7 @@ final class ReceiptSender {
   }
 
   private final Context context;
-  private final long deviceKey;
+  private final CopyKey copy;
   private final Supplier<CompletableFuture<Void>> flusher;
   private final Map<Connection, Recipient> recipients = new HashMap<>();
   private final LongLinkedOpenHashSet recentSites = new LongLinkedOpenHashSet();
@@ -47,9 +47,9 @@ final class ReceiptSender {
 
   private boolean isFlushing;
 
-  ReceiptSender(Context context, long deviceKey, Supplier<CompletableFuture<Void>> flusher) {
+  ReceiptSender(Context context, CopyKey copy, Supplier<CompletableFuture<Void>> flusher) {
     this.context = context;
-    this.deviceKey = deviceKey;
+    this.copy = copy;
     this.flusher = flusher;
   }
 
@@ -79,7 +79,7 @@ final class ReceiptSender {
         _ -> {
           isFlushing = false;
           Receipt receipt =
-              new Receipt(deviceKey, nowMillis, fetchingTest.getAsBoolean(), counters);
+              new Receipt(copy.deviceKey(), nowMillis, fetchingTest.getAsBoolean(), counters);
           due.forEach(connection -> sendReceipt(connection, receipt, digest));
         },
         _ -> isFlushing = false);
@@ -91,7 +91,11 @@ final class ReceiptSender {
       recipient.counters = new Counters();
     }
     ByteWriter writer = MessageType.RECEIPT.startMessage();
-    writer.writeByte(recipient.counters.size() == 0 ? 1 : 0);
+    boolean isFirst = recipient.counters.size() == 0;
+    writer.writeByte(isFirst ? 1 : 0);
+    if (isFirst) {
+      writer.writeLong(copy.copyId());
+    }
     Counters changed = new Counters();
     receipt
         .counters()
@@ -101,7 +105,7 @@ final class ReceiptSender {
                 changed.setCounter(site, counter);
               }
             });
-    new Receipt(deviceKey, receipt.millis(), receipt.isFetching(), changed).writeTo(writer);
+    new Receipt(copy.deviceKey(), receipt.millis(), receipt.isFetching(), changed).writeTo(writer);
     recipient.digest = digest;
     recipient.isFetching = receipt.isFetching();
     recipient.dueMillis =

@@ -1,10 +1,7 @@
 package keel.replication.holding;
 
-import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import keel.core.ByteReader;
 import keel.replication.version.Counters;
@@ -13,34 +10,39 @@ import keel.replication.wire.StateEnvelope;
 
 /**
  * The latest receipts of this peer's present and former neighbours. The stored form is a {@link
- * StateEnvelope} of the receipts, the oldest first.
+ * StateEnvelope} of the receipts, the oldest first, each after its copy id.
  */
 final class ReceiptTable {
   /** "KEELRCPT" in ASCII, little-endian. */
-  private static final StateEnvelope ENVELOPE = new StateEnvelope(0x545043524c45454bL, 1);
+  private static final StateEnvelope ENVELOPE = new StateEnvelope(0x545043524c45454bL, 2);
 
   private static final int MAX_DEVICE_COUNT = 64;
 
-  private final LinkedHashMap<Long, Receipt> receipts = new LinkedHashMap<>();
+  private record Sender(long copyId, Counters counters) {}
+
+  private final LinkedHashMap<CopyKey, Receipt> receipts = new LinkedHashMap<>();
 
   /** The sum of the receipts on each link, since two copies of a device may be linked at once. */
-  private final Map<Connection, Counters> linkCounters = new HashMap<>();
+  private final Map<Connection, Sender> senders = new HashMap<>();
 
   private boolean hasUnsavedDeparture;
 
-  Collection<Receipt> getReceipts() {
-    return receipts.values();
+  Map<CopyKey, Receipt> getReceipts() {
+    return receipts;
   }
 
   void onReceipt(Connection connection, ByteReader message) {
     if (message.readInt(1) == 1) {
-      linkCounters.remove(connection);
+      senders.put(connection, new Sender(message.readLong(), new Counters()));
     }
     Receipt change = Receipt.readFrom(message);
-    Counters counters = linkCounters.computeIfAbsent(connection, _ -> new Counters());
+    Sender sender =
+        senders.computeIfAbsent(
+            connection, _ -> new Sender(CopyKey.UNKNOWN_COPY_ID, new Counters()));
+    Counters counters = sender.counters;
     change.counters().forEachSite(counters::setCounter);
     receipts.putLast(
-        change.deviceKey(),
+        new CopyKey(change.deviceKey(), sender.copyId),
         new Receipt(change.deviceKey(), change.millis(), change.isFetching(), counters));
     while (receipts.size() > MAX_DEVICE_COUNT) {
       receipts.pollFirstEntry();
@@ -48,7 +50,7 @@ final class ReceiptTable {
   }
 
   void removeNeighbor(Connection connection) {
-    hasUnsavedDeparture |= linkCounters.remove(connection) != null;
+    hasUnsavedDeparture |= senders.remove(connection) != null;
   }
 
   boolean hasUnsavedDeparture() {
@@ -58,7 +60,12 @@ final class ReceiptTable {
   byte[] prepareSave() {
     hasUnsavedDeparture = false;
     return ENVELOPE.encodeState(
-        writer -> receipts.values().forEach(receipt -> receipt.writeTo(writer)));
+        writer ->
+            receipts.forEach(
+                (copy, receipt) -> {
+                  writer.writeLong(copy.copyId());
+                  receipt.writeTo(writer);
+                }));
   }
 
   /** Adds the receipts of an earlier run; {@code state} may be empty. */
@@ -66,11 +73,14 @@ final class ReceiptTable {
     if (state.length == 0) {
       return;
     }
-    List<Receipt> stored = new ArrayList<>();
-    for (ByteReader reader = ENVELOPE.decodeState(state).reader(); reader.hasRemaining(); ) {
-      stored.addFirst(Receipt.readFrom(reader));
+    LinkedHashMap<CopyKey, Receipt> stored = new LinkedHashMap<>();
+    StateEnvelope.Content content = ENVELOPE.decodeState(state);
+    for (ByteReader reader = content.reader(); reader.hasRemaining(); ) {
+      long copyId = content.version() == 1 ? CopyKey.UNKNOWN_COPY_ID : reader.readLong();
+      Receipt receipt = Receipt.readFrom(reader);
+      stored.putFirst(new CopyKey(receipt.deviceKey(), copyId), receipt);
     }
-    stored.removeIf(receipt -> receipts.containsKey(receipt.deviceKey()));
-    stored.forEach(receipt -> receipts.putFirst(receipt.deviceKey(), receipt));
+    stored.keySet().removeAll(receipts.keySet());
+    stored.forEach(receipts::putFirst);
   }
 }

@@ -22,7 +22,16 @@ class DeviceListTest {
   @ExpectedToFail(
       value = "journal/bug-holders-of-plain-copies.md",
       withExceptions = AssertionError.class)
+  void holdersDoesNotConfirmACopyThatHasNeverRun() throws Exception {
+    assertOtherCopyIsUnconfirmed(/* startsCopy= */ false);
+  }
+
+  @Test
   void holdersDoesNotConfirmAnOfflineCopy() throws Exception {
+    assertOtherCopyIsUnconfirmed(/* startsCopy= */ true);
+  }
+
+  private void assertOtherCopyIsUnconfirmed(boolean startsCopy) throws Exception {
     try (Workspace workspace = new Workspace(directory)) {
       Path original = workspace.createManual("original");
       Path copy = directory.resolve("copy");
@@ -32,7 +41,7 @@ class DeviceListTest {
           () -> !peer.createClient().getJson("/devices").get("devices").isEmpty());
       peer.stop();
       Directories.copyRecursively(original, copy);
-      PeerClient client = workspace.startPeer(copy).createClient();
+      PeerClient client = workspace.startPeer(startsCopy ? copy : original).createClient();
       String edit = client.postEdit(Workspace.createInsert("root", "New")).get("edit").asText();
 
       assertThat(client.getJson("/edits/" + edit + "/holders").get("devices"))

@@ -10,11 +10,17 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import keel.core.Id;
 import keel.replication.AddressStore;
+import keel.replication.holding.DirectoryLocation;
 import keel.replication.holding.Holding;
+import keel.replication.version.Counters;
+import keel.replication.wire.StateEnvelope;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class HoldingsTest {
   private final Map<FakeReplica, byte[]> storedReceipts = new HashMap<>();
+  private final Map<FakeReplica, byte[]> storedIdentities = new HashMap<>();
   private final Set<SimulatedPeer> unsyncedPeers = new HashSet<>();
 
   @Test
@@ -57,6 +63,79 @@ class HoldingsTest {
   }
 
   @Test
+  void reachableOriginalDoesNotAnswerForADepartedCopy() {
+    SimulatedCluster cluster = new SimulatedCluster(4, 3);
+    SimulatedPeer original = cluster.peers.getFirst();
+    SimulatedPeer copy = cluster.peers.getLast();
+    cluster.peers.subList(0, 2).forEach(this::startReceipts);
+    startReceipts(copy, getKey(original), new DirectoryLocation("laptop:/keel", "inode 2"));
+    Id early = original.makeEdit(30).getId();
+    cluster.network.runFor(3000);
+    cluster.killPeer(copy);
+    Id late = original.makeEdit(30).getId();
+    cluster.network.runFor(30_000);
+    List.copyOf(cluster.peers).forEach(peer -> startReceipts(cluster.restartPeer(peer, false)));
+    cluster.network.runFor(20_000);
+
+    assertThat(findHolders(cluster, early).get(getKey(original)))
+        .returns(true, Holding::holdsEdit)
+        .returns(2, Holding::copyCount);
+    assertThat(findHolders(cluster, late).get(getKey(original)))
+        .returns(false, Holding::holdsEdit)
+        .returns(false, Holding::isCurrent);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "host:/renamed,inode 1,0,1",
+    "host:/keel,inode 2,0,1",
+    "laptop:/keel,inode 2,0,2",
+    "laptop:/keel,inode 2,1,1"
+  })
+  void directoryIsACopyIfItsPathAndFileIdentityChangeButNotItsKey(
+      String hostAndPath, String fileIdentity, int keyIncrement, int expectedCopyCount) {
+    SimulatedCluster cluster = new SimulatedCluster(5, 2);
+    cluster.peers.forEach(this::startReceipts);
+    Id edit = cluster.peers.getFirst().makeEdit(30).getId();
+    SimulatedPeer restarted = cluster.restartPeer(cluster.peers.getLast(), false);
+    long deviceKey = getKey(restarted) + keyIncrement;
+    startReceipts(restarted, deviceKey, new DirectoryLocation(hostAndPath, fileIdentity));
+    cluster.network.runFor(20_000);
+
+    assertThat(findHolders(cluster, edit).get(deviceKey))
+        .returns(expectedCopyCount, Holding::copyCount)
+        .returns(expectedCopyCount == 1, Holding::holdsEdit);
+  }
+
+  @Test
+  void receiptOfFormatThreeIsReadAndIsNoCopy() {
+    SimulatedCluster cluster = new SimulatedCluster(6, 2);
+    long absentKey = -1;
+    long upgradedKey = getKey(cluster.peers.getLast());
+    Id edit = cluster.peers.getFirst().makeEdit(30).getId();
+    Counters counters = new Counters();
+    counters.setCounter(edit.site(), edit.counter());
+    storedReceipts.put(
+        cluster.peers.getFirst().replica,
+        new StateEnvelope(0x545043524c45454bL, 1)
+            .encodeState(
+                writer -> {
+                  for (long deviceKey : List.of(absentKey, upgradedKey)) {
+                    writer.writeLong(deviceKey);
+                    writer.writeVarint(1);
+                    writer.writeByte(0);
+                    counters.writeTo(writer);
+                  }
+                }));
+    cluster.peers.forEach(this::startReceipts);
+    cluster.network.runFor(3000);
+
+    assertThat(findHolders(cluster, edit).values())
+        .hasSize(3)
+        .allMatch(report -> report.holdsEdit() && report.copyCount() == 1);
+  }
+
+  @Test
   void receiptsAddAFewHundredBytesASecondWhileEveryPeerEdits() {
     int peerCount = Integer.getInteger("keel.peerCount", 40);
     long[] byteCounts = new long[2];
@@ -87,25 +166,34 @@ class HoldingsTest {
   }
 
   private void startReceipts(SimulatedPeer peer) {
+    startReceipts(peer, getKey(peer), new DirectoryLocation("host:/keel", "inode 1"));
+  }
+
+  private void startReceipts(SimulatedPeer peer, long deviceKey, DirectoryLocation location) {
     peer.replicator
         .getHoldings()
         .start(
-            getKey(peer),
+            deviceKey,
+            location,
             () ->
                 unsyncedPeers.contains(peer)
                     ? new CompletableFuture<>()
                     : CompletableFuture.completedFuture(null),
-            new AddressStore() {
-              @Override
-              public byte[] readState() {
-                return storedReceipts.getOrDefault(peer.replica, new byte[0]);
-              }
+            new MemoryStore(storedReceipts, peer.replica),
+            new MemoryStore(storedIdentities, peer.replica));
+  }
 
-              @Override
-              public CompletableFuture<Void> writeState(byte[] state) {
-                storedReceipts.put(peer.replica, state);
-                return CompletableFuture.completedFuture(null);
-              }
-            });
+  private record MemoryStore(Map<FakeReplica, byte[]> states, FakeReplica replica)
+      implements AddressStore {
+    @Override
+    public byte[] readState() {
+      return states.getOrDefault(replica, new byte[0]);
+    }
+
+    @Override
+    public CompletableFuture<Void> writeState(byte[] state) {
+      states.put(replica, state);
+      return CompletableFuture.completedFuture(null);
+    }
   }
 }

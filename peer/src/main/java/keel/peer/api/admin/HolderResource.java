@@ -48,7 +48,16 @@ public final class HolderResource implements Handler {
             .filter(member -> document.isSiteOfDevice(edit.site(), member.deviceId()))
             .map(
                 member -> new Holding(member.deviceKey(), false, true, false, release.timeMillis()))
-            .forEach(report -> result.merge(report.deviceKey(), report, Holding::selectReport));
+            .forEach(
+                receipt ->
+                    result.merge(
+                        receipt.deviceKey(),
+                        receipt,
+                        // A release does not tell which copy of a directory issued it.
+                        (report, _) ->
+                            report.copyCount() > 1
+                                ? report
+                                : Holding.selectReport(report, receipt)));
       }
     }
     return result;
@@ -64,6 +73,7 @@ public final class HolderResource implements Handler {
         json.writeBooleanField("holds", report != null && report.holdsEdit());
         json.writeBooleanField("reachable", report != null && report.isCurrent());
         json.writeBooleanField("fetching", report != null && report.isFetching());
+        json.writeNumberField("copyCount", report == null ? 1 : report.copyCount());
         json.writeEndObject();
       }
     }
