@@ -11,6 +11,13 @@
 - **Still open:** If both copies are destroyed, the later edits wait until a peer supplies the destroyed ones. No repair can avoid that. The laptop's own edits do depend on them.
   A received edit does not list its dependencies, so it has the same bytes whether or not its author had seen them, and showing it could break the causal order.
   `editThatIsConcurrentWithADestroyedTableIsShownAfterTheSecondJoin` is expected to fail.
-- **Also open** (seed 60097632): After such a loss, the salvaged edits are stored behind the new join. If its table and spare are destroyed too, they also wait for edits that they do not depend on.
-  Keeping the salvage files until the history is complete fixed that case. But it keeps twice the uncompressed archive for good if some history is lost, and failed two tests that require
-  their deletion, so it was dropped. Keeping only the unsent edits was not tried. `ownEditIsShownAfterTwoTableLossesIfItsDependenciesAreHeld` is expected to fail.
+- **Confirmed by a second reader (a model):** The header of an `Edit` has a site, counters and times, and only the log record of a local edit lists dependencies. A lower timestamp would prove independence,
+  but the timestamps of the destroyed edits were in the destroyed table. The edit stays whole in its salvage file, and `repairs` names the ids that it waits for.
+
+## A second loss (seed 60097632)
+
+- **Cause:** The salvaged edits are stored behind the new join, and their salvage file, the only record of their real predecessors, was deleted. After a second loss they waited for edits that they did not depend on.
+- **Dropped:** Keeping all salvage files until the history is complete keeps twice the uncompressed archive for good if some history is lost, and failed two tests that require their deletion.
+- **Fix:** A file with an edit that the replica lacks gets the suffix `.unsent`, since a later start could not tell. Such a file stays while a history gap exceeds its predecessors. The two tests pass unchanged.
+- **Cost:** About 4 MB for each 2 MB of unsent edits, rounded up to whole files, which each start reads. If the rename fails, the file is deleted as before.
+- **Tests:** `ownEditIsShownAfterTwoTableLossesIfItsDependenciesAreHeld`, `onlyUnsentSalvageFilesStayAcrossRestartsUntilTheHistoryArrives`, and the seed.

@@ -15,3 +15,5 @@
   was not built for that reason: the upgrade would still remove reviewed content from print, with no edit and no message. Nothing is hidden today, and deleting the topic in the outline gives the intended manual.
 - **Cost and limits.** The titles of enclosing topics are still printed. An earlier import prints the whole file until it is
   imported again.
+- **A second reader (a model) confirmed this only in part.** The information that the test needs exists: the entry still names its topic. What is missing is the authors' intent, and the fix that was built
+  fails on that, since `topicThatAnEarlierReleasePrintedWithoutItsOwnEntryStaysPrinted` has the same visible entries and requires the opposite. Nothing is lost, but Keel does not report the extra topics, although it could.

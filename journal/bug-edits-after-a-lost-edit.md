@@ -23,3 +23,6 @@ E has 100,000 random bytes, and the whole surviving directory is smaller.
 The laptop's own status still gives no reason.
 
 **Test,** expected to fail: `IncompleteGroupTest.completePeerIsOfferedTheEditsOfAnIncompletePeer`.
+
+**Confirmed by a second reader (a model).** The interrupted join brought neither E nor the memory area, which holds what E did to deleted nodes, so no surviving disk can supply the state after E.
+The later edits are not lost: the incomplete peers show and export them, and `StateRebuilder.addNote` reports there that they are not delivered.

@@ -15,3 +15,6 @@ state may differ from the lost one at the same version. Sending it would break t
 so that design was rejected, and not built. The saved edits stay in `salvage-` files, and the repair's note says how to apply them to a backup of another peer.
 
 **Tests.** `IncompleteGroupTest`: a flipped bit at every offset (failed before), two bits, the backup, and `lostTableIsFetchedFromAColleague`, which is expected to fail.
+
+**A second reader (a model) could not confirm that the information is gone.** The colleague has the content, and no redesign was built: a join that is marked incomplete would do what the restored backup does.
+That reader did confirm that the case is reported and recoverable: `Repair.repairManual` writes the note with the steps, the peer shows no manual rather than a wrong one, and `IncompleteGroupTest` follows those steps.

@@ -10,3 +10,5 @@
 - **Still open:** Files of formats 1 and 2 list no predecessors. Deriving them from the ids in the edits would gain nothing: `MixedCopiesTest.archiveFileOfAnEarlierFormatWaitsForAnEditThatItNames`
   shows that the decoder already holds such an edit back. A predecessor that no edit names leaves no trace in the file, so the file is the same with and without it.
   Holding every such file back would hide saved edits for good. `archiveFileOfAnEarlierFormatWaitsForAnEditOfAnotherNode` is expected to fail.
+- **Confirmed by a second reader (a model):** An edit has no dependency list, and a timestamp does not name the edit that it follows. A missing file number would hint at a missing file, but in a diverged directory the peer's own files have those numbers.
+  The start does know that a file lists no predecessors, and did not say so. It now writes a note for each such archive file that adds edits (`archiveFileWithoutPredecessorsIsReported`).

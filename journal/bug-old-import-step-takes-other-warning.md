@@ -15,3 +15,5 @@
 - **Checked again for 0.4.0.** An insert stores the type, label, text, attributes and marks, with new ids (`InsertOperations.createNode`); neither the state nor
   the history has a source. The two tests above differ only in the node from which they read equal values, so no function of the stored data passes both.
   The API client's insert likewise equals that of a new step. Matching its text against other modules would be a guess, and wrong for a common step such as "Close the valve".
+- **Confirmed by a second reader (a model),** for both tests: `Operation.Insert` has a parent, a position and a `NodeContent`, which has no id or source. A copy with `warningRefs="w"` is therefore the same edit as a new step that names
+  its own module's warning. Keel gives no notice. It could tell that such a step was inserted after the import and that several modules define `w`, but that would also mark every correct step of this kind; it was not built.

@@ -10,3 +10,5 @@
   No bound closes that. Two days of keys at 1,000 edits a second are 1.4 GB of incompressible hashes in each join.
   Without a key, the peer cannot tell a retry from a new request; refusing both until the history arrives would end all editing if it is lost.
   `retryOfARequestThatEightLaterOnesFollowedGetsTheFirstReply` is expected to fail.
+- **Confirmed by a second reader (a model):** The hash of a key is in the edit's header, in the replies of its directory and in `LatestRequests`. Once the history is lost, the directory replaced and the slot evicted, no disk has it,
+  and equal content does not prove a retry. Nothing is lost: both edits are shown. The information is gone because Keel bounds it, though: a bound above 8 would make the case rarer, at 26 bytes a request.

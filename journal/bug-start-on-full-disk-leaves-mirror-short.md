@@ -9,3 +9,5 @@
 - **Still open:** The mirror may have no space: the disk had room for one copy, or a power loss dropped the allocation. The peer can then write no second copy,
   and the overwrite destroys the only one. Refusing the edit would not keep it either. It is lost only if its author's disk is lost too, or it was first acknowledged to a retry in that state.
   `receivedEditWithRoomForOneCopySurvivesAnOldCopy` is expected to fail.
+- **Confirmed by a second reader (a model):** `WriteAheadLog.extendFiles` goes on without room in the mirror only for a received edit, and refuses a new save. In the test, the old copy replaces the one log that has the record,
+  so no file of the directory has the edit or its id, and the result equals an old disk. The author still has it. The test's expectation could be met by not showing the edit, which would keep no more data.
