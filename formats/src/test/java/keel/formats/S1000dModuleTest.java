@@ -29,6 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which file an S1000D import takes for a module, and the status and content of its export. */
 class S1000dModuleTest {
@@ -126,6 +127,21 @@ class S1000dModuleTest {
 
     assertThat(XmlFixture.exportFiles(document).get("pm.xml"))
         .containsIgnoringWhitespaces("<pmEntry><pmEntryTitle>Deck</pmEntryTitle><dmRef>");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-new-section-invalidates-publication.md",
+      withExceptions = AssertionError.class)
+  void paragraphInAnEntryIsNotExportedAsItsChild() throws IOException {
+    Document document = importVerifiedModules(true);
+    applyEdit(
+        document,
+        new Operation.Insert(
+            listIds(document, "pmEntry").getFirst(),
+            Position.LAST,
+            NodeContent.of("para", "", "Overview")));
+    assertThat(XmlFixture.exportFiles(document).get("pm.xml")).doesNotContain("<para>");
   }
 
   @Test
