@@ -17,11 +17,16 @@ def checkEdit (root id : Id) (history view : List Edit) (s : State) (changes : L
 
 /-- In its author's state `s`, a delete meets the hypotheses of `uncontended_delete` for the nodes
 that were `visible` before it, and leaves no cycle above them, as `deleter_saw_it_inside`
-assumes. -/
+assumes. A further marker of the edit may instead repeat an inner deletion, with that one's
+context. -/
 def checkDelete (s : State) (visible : List Id) (edit : Edit) : Except String (List String) := do
   let entries := listEffective s
   let forest := resolveForest s
-  (listKind (listInsertions edit.changes) .delete).mapM fun marker => do
+  let markers := listKind (listInsertions edit.changes) .delete
+  let isRepetition := fun (marker : Entry) =>
+    (listKind entries .delete).any fun earlier =>
+      earlier ∉ markers ∧ earlier.node = marker.node ∧ earlier.context = marker.context
+  (markers.take 1 ++ (markers.drop 1).filter (!isRepetition ·)).mapM fun marker => do
     for node in visible do
       if marker.node ∈ forest.listPath node ∧ ¬(createForest s).IsAcyclicAbove node then
         throw s!"delete {edit.id} leaves a rejected candidate without a skip marker"

@@ -149,11 +149,21 @@ class EditApiTest {
 
   @Test
   void undoRevertsOnlyItsEdit() throws Exception {
+    peer.applyEdit("{'op':'text','node':'%s','offset':12,'insert':'. Then wait'}", second);
+    JsonNode edit = peer.applyEdit("{'op':'text','node':'%s','offset':0,'delete':7}", second);
+    peer.applyEdit("{'op':'text','node':'%s','offset':16,'insert':'.'}", second);
+    peer.applyEdit("{'op':'undo','edit':%s}", edit.get("edit"));
+    assertThat(peer.getNode(second).get("text").asText()).isEqualTo("Torque 50 Nm. Then wait.");
+    peer.sendEdit("{'op':'undo','edit':'1-1'}").assertError(404, "unknown_edit", "1-1");
+  }
+
+  @Test
+  void undoInAChangedSentenceWithADigitIsReportedAsSkipped() throws Exception {
     JsonNode edit = peer.applyEdit("{'op':'text','node':'%s','offset':0,'delete':7}", second);
     peer.applyEdit("{'op':'text','node':'%s','offset':5,'insert':'.'}", second);
-    peer.applyEdit("{'op':'undo','edit':%s}", edit.get("edit"));
-    assertThat(peer.getNode(second).get("text").asText()).isEqualTo("Torque 50 Nm.");
-    peer.sendEdit("{'op':'undo','edit':'1-1'}").assertError(404, "unknown_edit", "1-1");
+    JsonNode undo = peer.applyEdit("{'op':'undo','edit':%s}", edit.get("edit"));
+    assertThat(undo.get("skipped")).map(JsonNode::asText).containsExactly(second);
+    assertThat(peer.getNode(second).get("text").asText()).isEqualTo("50 Nm.");
   }
 
   @Test
