@@ -360,9 +360,14 @@ test("an indent returns an outdented DITA section to its topic", async ({ openIm
   expect(await getParent()).toBe(body);
 });
 
-for (const { files, stored, expected } of [
+for (const { files, stored, expected, printed = expected } of [
   { files: createDita("<p>At 10<sup>4</sup></p>"), stored: "At 104", expected: "At 10⁴" },
-  { files: QUANTITY_MODULE, stored: "Use 202 now", expected: "Use 20 ±2 now" },
+  {
+    files: QUANTITY_MODULE,
+    stored: "Use 202 now",
+    expected: "Use 20 ±2 now",
+    printed: "Use 20 ±2 N.m now",
+  },
 ]) {
   test(`the panels quote an imported "${expected}" without fusing its numbers`, async ({
     openImport,
@@ -372,13 +377,14 @@ for (const { files, stored, expected } of [
     const node = await peer.findNodeId(stored);
     await section.selectText(`${stored}|`);
     await peer.submitEdit("Bo", { op: "text", node, offset: 0, insert: "Oil. " });
-    for (const name of ["History", "Edits", "Changes"]) {
-      await expect(await openPanel(page, name)).toContainText(`Oil. ${expected}`);
+    await expect(await openPanel(page, "History")).toContainText(`Oil. ${expected}`);
+    for (const name of ["Edits", "Changes"]) {
+      await expect(await openPanel(page, name)).toContainText(`Oil. ${printed}`);
     }
     const panel = await openPanel(page, "Replace");
     await panel.getByLabel("Find").fill("Oil");
     await panel.getByLabel("Replace with").fill("Grease");
-    await expect(panel).toContainText(`Grease. ${expected}`);
+    await expect(panel).toContainText(`Grease. ${printed}`);
   });
 }
 
