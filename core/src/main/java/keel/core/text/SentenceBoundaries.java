@@ -22,14 +22,16 @@ record SentenceBoundaries(List<Cell> cells, List<Branch> branches) {
 
   /**
    * Returns whether the cell at {@code index} is a new space that lies between two sentences of
-   * each branch.
+   * each branch, and follows a stop in one that has it.
    */
   boolean isInsertedBoundary(int index) {
     Cell cell = cells.get(index);
     return cell.kind == Cell.Kind.SPACE
         && cell.isPlainInsertion()
         && cell.countHolders(branches) < branches.size()
-        && branches.stream().anyMatch(branch -> Sentences.endsWithStop(readWord(index, -1, branch)))
+        && branches.stream()
+            .anyMatch(
+                branch -> cell.isIn(branch) && Sentences.endsWithStop(readWord(index, -1, branch)))
         && branches.stream()
             .allMatch(
                 branch ->
