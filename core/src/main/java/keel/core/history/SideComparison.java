@@ -43,7 +43,13 @@ public final class SideComparison {
                   index -> texts.get(index).tokens.subList(range.starts[index], range.ends[index]))
               .toList();
       Set<List<Token>> distinctParts = new HashSet<>(parts.subList(0, sides.size()));
-      if (distinctParts.size() > 1) {
+      if (distinctParts.size() == 1) {
+        continue;
+      }
+      if (base != null && !ranges.isEmpty() && canOverlap(texts, ranges.getLast(), range)) {
+        changedSides.removeLast();
+        addRange(new Range(ranges.removeLast().starts, range.ends), null);
+      } else {
         distinctParts.remove(parts.getLast());
         addRange(
             range,
@@ -52,6 +58,46 @@ public final class SideComparison {
                 : null);
       }
     }
+  }
+
+  /**
+   * Whether repeated tokens let an insertion or deletion in one range also align inside the other.
+   * "2 washers and 2 nuts" becomes "2 nuts" by the deletion of either 2.
+   */
+  private static boolean canOverlap(List<TokenList> texts, Range first, Range second) {
+    int baseIndex = texts.size() - 1;
+    List<Token> base = texts.getLast().tokens;
+    int shift = second.starts[baseIndex] - first.ends[baseIndex] + 1;
+    for (int side = 0; side < baseIndex; side++) {
+      List<Token> tokens = texts.get(side).tokens;
+      if ((changesLength(first, side)
+              && hasEqualTokens(tokens, first.starts[side], base, first.starts[baseIndex], shift))
+          || (changesLength(second, side)
+              && hasEqualTokens(
+                  tokens,
+                  second.ends[side] - shift,
+                  base,
+                  second.ends[baseIndex] - shift,
+                  shift))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean changesLength(Range range, int side) {
+    int baseIndex = range.starts.length - 1;
+    return range.ends[side] - range.starts[side] != range.ends[baseIndex] - range.starts[baseIndex];
+  }
+
+  private static boolean hasEqualTokens(
+      List<Token> first, int firstStart, List<Token> second, int secondStart, int count) {
+    return Math.min(firstStart, secondStart) >= 0
+        && firstStart + count <= first.size()
+        && secondStart + count <= second.size()
+        && first
+            .subList(firstStart, firstStart + count)
+            .equals(second.subList(secondStart, secondStart + count));
   }
 
   /** Consecutive words with one {@code changedSide} are one range. */

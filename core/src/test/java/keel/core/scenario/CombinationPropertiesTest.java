@@ -34,6 +34,25 @@ class CombinationPropertiesTest {
     }
   }
 
+  @Test
+  void deletionThatMayCoverTheOtherChangeNeedsAChoice() {
+    for (String deleted : List.of("2 washers and ", "washers and 2 ")) {
+      for (String noun : List.of(" washers", " nuts")) {
+        List<Peer> peers = Scenario.createPeers("R(t'Fit 2 washers and 2 nuts.')", 2);
+        Peer reviewer = peers.getFirst();
+        reviewer.replaceText("t", deleted, "");
+        peers.getLast().replaceText("t", "2" + noun, "4" + noun);
+        Peer.synchronize(peers);
+
+        assertThat(
+                compareSides(reviewer, reviewer.document.listConflicts().getFirst()).listRanges())
+            .as("deleted '%s', noun '%s'", deleted, noun)
+            .singleElement()
+            .satisfies(range -> assertThat(range.changedSide()).isNull());
+      }
+    }
+  }
+
   private static void checkHistory(int seed) {
     SplittableRandom random = new SplittableRandom(seed);
     List<Peer> peers = Scenario.createPeers("R(t'" + TEXT + "')", 2);
@@ -68,7 +87,7 @@ class CombinationPropertiesTest {
     assertThat(peers.getLast().describeConflicts()).as("seed %d", seed).isEmpty();
   }
 
-  private static void takeAllChanges(Peer peer, Conflict conflict, int seed) {
+  private static SideComparison compareSides(Peer peer, Conflict conflict) {
     Map<Id, Edit> sideEdits = new HashMap<>();
     for (Conflict.Side side : conflict.sides()) {
       peer.log.stream()
@@ -80,7 +99,11 @@ class CombinationPropertiesTest {
     }
     ConflictBase base = peer.document.createSnapshot().startConflictBase(conflict, sideEdits);
     peer.log.forEach(base::applyEdit);
-    SideComparison comparison = base.compareSides();
+    return base.compareSides();
+  }
+
+  private static void takeAllChanges(Peer peer, Conflict conflict, int seed) {
+    SideComparison comparison = compareSides(peer, conflict);
     List<Integer> sides =
         comparison.listRanges().stream().map(SideComparison.DifferingRange::changedSide).toList();
     assertThat(sides).as("seed %d: %s", seed, comparison.listRanges()).doesNotContainNull();
