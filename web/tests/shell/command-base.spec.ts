@@ -104,6 +104,24 @@ for (const command of ["Split the parent here", "Move up", "Indent", "Outdent", 
   });
 }
 
+test("Indent in a menu enters no section that became the predecessor meanwhile", async ({
+  manual,
+}) => {
+  const { page, peer, getId, editRemotely } = manual;
+  const { parent } = await peer.api.getNode(getId("Coolers"));
+  await getRow(page, "2.2 Coolers").click({ button: "right" });
+  await editRemotely({
+    op: "move",
+    node: getId("Anodes"),
+    parent: parent!,
+    after: getId("Injectors"),
+  });
+  const expected = await peer.exportNodes();
+  await page.getByRole("menuitem", { name: "Indent", exact: true }).click();
+  await expect(page.getByTestId("notices")).toContainText("Nothing was changed");
+  expect(await peer.exportNodes()).toEqual(expected);
+});
+
 /** Each begins to move "Coolers", and returns the function that chooses "Hull". */
 const MOVES: Record<string, (manual: OpenManual) => Promise<() => Promise<void>>> = {
   "Move to": async ({ page }) => {

@@ -1,6 +1,6 @@
 import type { NodeId, OutlineRow } from "../../api/types";
 import type { CommandBase } from "../command-base";
-import { isMovable, NEW_SECTION_LABEL, type OutlineEditor } from "./editor";
+import { isMovable, NEW_SECTION_LABEL, type OutlineEditor, type SeenRow } from "./editor";
 
 export type OutlineCommand = {
   label: string;
@@ -18,7 +18,7 @@ export type OutlineCommand = {
   | {
       run: (
         editor: OutlineEditor,
-        row: OutlineRow,
+        row: SeenRow,
         base: CommandBase,
         onQueued: (node: NodeId) => void,
       ) => NodeId | void | Promise<NodeId | void>;
@@ -138,7 +138,7 @@ export const OUTLINE_COMMANDS: OutlineCommand[] = [
 export interface CommandStart {
   /** The node that the user pointed at; undefined for the selection. */
   node: NodeId | undefined;
-  row: OutlineRow | undefined;
+  row: SeenRow | undefined;
   base: CommandBase;
   /** Whether `row` may still lack the result of an earlier command. */
   isTypedAhead: boolean;
@@ -147,19 +147,24 @@ export interface CommandStart {
 export function beginCommand({ model }: OutlineEditor, node?: NodeId): CommandStart {
   const row = model.findRow(node ?? model.selectedId.value);
   const { bases, waitingCommandCount } = model.workspace;
+  const previous = model.window.value.rows.find(
+    ({ parent, siblingIndex }) => parent === row?.parent && siblingIndex === row.siblingIndex - 1,
+  );
   return {
     node,
-    row,
+    row: row && { ...row, previousSibling: previous?.id },
     base: bases.beginCommand(row?.id),
     isTypedAhead: waitingCommandCount.value > 0,
   };
 }
 
-/** Returns `row` with the parent that it had at `start`, unless the user may have changed that. */
-function restoreSeenParent(row: OutlineRow, start: CommandStart): OutlineRow {
+/** Returns `row` with the position that it had at `start`, unless the user may have changed that. */
+function restoreSeenPosition(row: OutlineRow, start: CommandStart): SeenRow {
   const isSeen =
     start.row?.id === row.id && !start.isTypedAhead && start.base.ownEdits.length === 0;
-  return isSeen ? { ...row, parent: start.row!.parent } : row;
+  return isSeen
+    ? { ...row, parent: start.row!.parent, previousSibling: start.row!.previousSibling }
+    : row;
 }
 
 /**
@@ -189,7 +194,7 @@ export function submitCommand(
       if (!row || command.isEnabled?.(row) === false) return;
       const isOtherRow = command === RENAME && row.id !== selected?.id;
       if (isOtherRow && !naming!.replaceOriginal(editor.getLabel(row))) return;
-      namedNode = await command.run(editor, restoreSeenParent(row, start), start.base, (id) =>
+      namedNode = await command.run(editor, restoreSeenPosition(row, start), start.base, (id) =>
         naming?.setUnsavedNode(id),
       );
     } finally {

@@ -12,6 +12,9 @@ import type { UnsavedSection } from "./unsaved-rows";
 
 export type DropPosition = "before" | "after" | "inside";
 
+/** `previousSibling` is the row's predecessor when the command began, if that is known. */
+export type SeenRow = OutlineRow & { previousSibling?: NodeId };
+
 export const NEW_SECTION_LABEL = "New section";
 
 /** Only the page's table commands keep the rows and columns of a table aligned. */
@@ -176,9 +179,13 @@ export class OutlineEditor {
     );
   }
 
-  async indentNode(row: OutlineRow, base: CommandBase): Promise<void> {
+  async indentNode(row: SeenRow, base: CommandBase): Promise<void> {
     const { children } = await this.readParent(row);
     const target = await this.findNeighbour(children, row, -1);
+    if (row.previousSibling !== undefined && row.previousSibling !== target?.id) {
+      const message = `Nothing was changed: someone has changed which section is above “${formatTitle(row)}”.`;
+      throw new ApiError(409, "moved", message);
+    }
     if (target?.isSection) return this.moveInto(row, base, target);
     const message = "There is no section directly above this one to move it into.";
     this.model.workspace.feedback.showNotice({ message, key: "outline-indent" });
