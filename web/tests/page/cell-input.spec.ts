@@ -37,6 +37,39 @@ for (const [name, entry] of Object.entries({
   });
 }
 
+test("Shift+Enter at offset 0 of a cell adds a line above its text", async ({ openSection }) => {
+  const section = await openSection(TABLE);
+  const { page } = section;
+  await section.selectText("|50");
+  await page.keyboard.press("Shift+Enter");
+  await page.keyboard.press("ArrowUp");
+  await page.keyboard.type("9");
+  await expectTexts(page, ["M8", "25", "M10", "9", "50"]);
+});
+
+for (const [mediaType, data] of Object.entries({
+  "text/plain": "30 Nm\r\n",
+  "text/html": "<table><tr><td>30 Nm</table>",
+})) {
+  test(`a ${mediaType} cell pasted on an empty line keeps the other lines`, async ({
+    openSection,
+  }) => {
+    const section = await openSection(TABLE);
+    const { page } = section;
+    await section.selectText("25|");
+    await page.keyboard.press("Shift+Enter");
+    await sendClipboardEvent(page, "paste", { [mediaType]: data });
+    await expectTexts(page, ["M8", "25", "30 Nm", "M10", "50"]);
+  });
+}
+
+test("a quoted spreadsheet cell keeps its lines", async ({ openSection }) => {
+  const section = await openSection(TABLE);
+  await section.selectText("|M8");
+  await sendClipboardEvent(section.page, "paste", { "text/plain": 'M6\t"25\n210"\r\n' });
+  await expectTexts(section.page, ["M6", "25", "210", "M10", "50"]);
+});
+
 test("a change of cell waits for a table command while the peer is down", async ({
   openSection,
 }) => {

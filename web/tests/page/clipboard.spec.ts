@@ -106,7 +106,7 @@ test("a cell, a row or a column overwrites cells", async ({ openSection }) => {
     ["text/plain", "30\r\n", "M8,30,20,16", "M10,50,40,26"],
     ["text/plain", "30\t\t18", "M8,30,,18", "M10,50,40,26"],
     ["text/plain", "30\n\n90", "M8,30,20,16", "M10,,40,26", ",90,,"],
-    ["text/plain", '"30\ndry"\t3/4"', 'M8,30 dry,3/4",16', "M10,50,40,26"],
+    ["text/plain", '"30\ndry"\t3/4"', 'M8,30dry,3/4",16', "M10,50,40,26"],
   ]) {
     await section.selectText("25|");
     await pasteData(section.page, type!, content!);

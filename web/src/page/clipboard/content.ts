@@ -158,10 +158,10 @@ export function listRows(node: CopiedNode): CopiedNode[][] {
 function parsePlainText(text: string): ClipboardContent {
   const rows: CopiedNode[][] = [[]];
   for (const [, quoted, plain, end] of (text.endsWith("\n") ? text : `${text}\n`).matchAll(FIELD)) {
-    rows.at(-1)!.push({
-      type: "entry",
-      text: plain ?? quoted!.replaceAll('""', '"').replace(/[\t\n]+/g, " "),
-    });
+    const value = plain ?? quoted!.replaceAll('""', '"').replace(/\t+/g, " ");
+    const [firstLine = "", ...otherLines] = value.split("\n").filter((line) => line !== "");
+    const children = otherLines.map((line) => ({ type: "para", text: line }));
+    rows.at(-1)!.push({ type: "entry", text: firstLine, children });
     if (end === "\n") rows.push([]);
   }
   rows.pop();

@@ -45,6 +45,16 @@ export function wouldFuseCellValues(draft: Draft, nodes: CopiedNode[]): boolean 
   );
 }
 
+/** Whether the caret is on an empty line of a cell that has other lines. */
+export function isOnEmptyCellLine(draft: Draft): boolean {
+  if (!draft.isCollapsed || draft.node.text !== "") return false;
+  const entries = findGridCell(draft.model, draft.from.node)?.cell.entries ?? [];
+  return draft.fields.some(
+    ({ node }) =>
+      node !== draft.node.id && entries.some((entry) => isInside(draft.model, node, entry)),
+  );
+}
+
 /** Overwrites the cells from the start of the selection on, and adds rows as needed. */
 export function pasteCells(draft: Draft, rows: CopiedNode[][]): void {
   const { rectangle } = draft.getExtent();

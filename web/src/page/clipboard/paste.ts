@@ -26,7 +26,7 @@ import { getFormat, getRole, holdsText, isAdmonition } from "../model/vocabulary
 import type { LocalNode } from "../sync/intents";
 import { getCopiedRole, isPlainText, toNewNode, unwrapNode } from "./content";
 import type { ClipboardContent, CopiedNode } from "./content";
-import { pasteCells, wouldFuseCellValues } from "./paste-cells";
+import { isOnEmptyCellLine, pasteCells, wouldFuseCellValues } from "./paste-cells";
 import { flattenScripts } from "./scripts";
 
 /** Replaces the selection. Copies of `cutNodes` move those instead, so references follow. */
@@ -40,7 +40,8 @@ export function pasteContent(
   if (!isLabel && text && getRole(draft.node) === "listing") return insertText(draft, text);
   const onlyEntry = rows?.length === 1 && rows[0]!.length === 1 ? rows[0]![0] : undefined;
   const replacesWords = onlyEntry && !draft.isCollapsed && isSameField(draft.from, draft.to);
-  if (rows && !replacesWords && findGridCell(draft.model, draft.from.node))
+  const fillsLine = onlyEntry && isOnEmptyCellLine(draft);
+  if (rows && !replacesWords && !fillsLine && findGridCell(draft.model, draft.from.node))
     return pasteCells(draft, rows);
   if (wouldFuseCellValues(draft, content.nodes))
     return pasteCells(draft, [[{ ...content.nodes[0]!, type: "entry", isFragment: false }]]);

@@ -85,10 +85,11 @@ export const insertLine: Command = (draft) => {
   }
   if (isCellValue(draft)) draft.setCaret({ ...draft.to, node: draft.createEntry(draft.to.node) });
   if (getRole(draft.node) !== "entry") return splitAtSelection(draft);
+  const [{ id, text }, { offset }] = [draft.node, draft.from];
   const line =
-    draft.from.offset < draft.node.text.length
-      ? moveTailToParagraph(draft)
-      : draft.insertNode(draft.node.id, null, PARAGRAPH).id;
+    offset < text.length ? moveTailToParagraph(draft) : draft.insertNode(id, null, PARAGRAPH).id;
+  // An entry with children renders no line for its own empty text.
+  if (offset === 0 && text !== "") draft.insertNode(id, null, PARAGRAPH);
   draft.setCaret(createTextPosition(line, 0));
 };
 
