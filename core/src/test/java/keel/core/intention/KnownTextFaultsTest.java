@@ -281,6 +281,24 @@ class KnownTextFaultsTest {
     assertHistoriesPass(WorkloadType.SENTENCES, 40007476);
   }
 
+  @Test
+  @ExpectedToFail(value = "journal/replaced-tests.md", withExceptions = AssertionError.class)
+  void offlineTypingAtOnePointFusesNoWords() {
+    assertThat(
+            IntentionChecker.checkHistories(WorkloadType.LIVE_TYPING, ClockMode.OFFLINE, 7879, 1)
+                .failures())
+        .isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/replaced-tests.md", withExceptions = AssertionError.class)
+  void offlineTypingWithoutADigitListsNoConflict() {
+    assertThat(
+            IntentionChecker.checkHistories(WorkloadType.LIVE_TYPING, ClockMode.OFFLINE, 278, 1)
+                .counters())
+        .doesNotContainKey(LiveTypingWorkload.DIGITLESS_CONFLICTS);
+  }
+
   private static void assertHistoriesPass(WorkloadType type, long... seeds) {
     for (long seed : seeds) {
       assertThat(IntentionChecker.checkHistories(type, seed, 1).failures()).isEmpty();

@@ -1,11 +1,13 @@
 package keel.core.intention;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
+import keel.core.Conflict;
 import keel.core.Edit;
 import keel.core.Id;
 import keel.core.NodeContent;
@@ -19,6 +21,8 @@ import keel.core.document.TextComposition;
  * after the typist's last character that this page shows.
  */
 final class LiveTypingWorkload extends Workload {
+  static final String DIGITLESS_CONFLICTS = "conflicts without a digit";
+
   private record Page(String revision, List<Id> characters) {}
 
   private static final class Typist {
@@ -125,7 +129,7 @@ final class LiveTypingWorkload extends Workload {
   @Override
   void checkResult(View view) {
     if (history.clockMode == ClockMode.OFFLINE && !view.conflicts.isEmpty()) {
-      checkWordsAreShownOrListed(view);
+      checkSentencesAreShownOrListed(view);
       return;
     }
     String text = " " + String.join(" ", view.words) + " ";
@@ -145,17 +149,43 @@ final class LiveTypingWorkload extends Workload {
   }
 
   /**
-   * Keys that are a minute apart may conflict beside a number. A side is its typist's whole
-   * version, in which a word adjoins another typist's until one of them has typed the space.
+   * Keys that are a minute apart may conflict if a typist has typed a digit. Each sentence is then
+   * whole in the result of some choices, and no choice removes the initial text.
    */
-  private void checkWordsAreShownOrListed(View view) {
-    String text = String.join(" ", view.words) + " " + String.join(" ", view.listSideWords());
-    for (Typist typist : typists.values()) {
-      for (String word : View.splitWords(Objects.requireNonNullElse(typist.sentence, ""))) {
-        if (!text.contains(word)) {
-          throw new Violation("lost word", word);
-        }
+  private void checkSentencesAreShownOrListed(View view) {
+    List<String> sentences =
+        typists.values().stream().map(typist -> typist.sentence).filter(Objects::nonNull).toList();
+    if (sentences.stream().noneMatch(Workload::isNumber)) {
+      history.addCount(DIGITLESS_CONFLICTS, view.conflicts.size());
+    }
+    List<String> outcomes = listChoiceOutcomes(view);
+    for (String sentence : sentences) {
+      if (outcomes.stream().noneMatch(outcome -> outcome.contains(sentence.strip()))) {
+        throw new Violation("garbled sentence in every side", sentence);
       }
     }
+    for (String outcome : outcomes) {
+      if (!outcome.startsWith(prefix) || !outcome.endsWith(suffix)) {
+        throw new Violation("side without the initial text", outcome);
+      }
+    }
+  }
+
+  /** Returns the paragraph's text for each combination of sides. */
+  private static List<String> listChoiceOutcomes(View view) {
+    List<String> outcomes = List.of(view.listNodes("para").getFirst().text());
+    List<Conflict> conflicts =
+        view.conflicts.stream().sorted(Comparator.comparingInt(Conflict::from)).toList();
+    for (Conflict conflict : conflicts.reversed()) {
+      List<String> expanded = new ArrayList<>();
+      for (String text : outcomes) {
+        for (Conflict.Side side : conflict.sides()) {
+          expanded.add(
+              text.substring(0, conflict.from()) + side.value() + text.substring(conflict.to()));
+        }
+      }
+      outcomes = expanded;
+    }
+    return outcomes;
   }
 }

@@ -18,11 +18,17 @@ final class ReplacementWorkload extends Workload {
   private record Replacement(int from, int to, List<String> words) {}
 
   private final List<Replacement> replacements = new ArrayList<>();
+  private final double numberRate;
   private List<String> base;
+
+  /** With a digit, any two different replacements conflict, so few merges are clean. */
+  ReplacementWorkload(double numberRate) {
+    this.numberRate = numberRate;
+  }
 
   @Override
   NodeContent createManual(RandomGenerator random) {
-    base = createWords(random.nextInt(2, 10), 0.3, random);
+    base = createWords(random.nextInt(2, 10), numberRate, random);
     return createParent("section", List.of(createParagraph(applyReplacements(List.of()))));
   }
 
@@ -48,7 +54,7 @@ final class ReplacementWorkload extends Workload {
             : new Replacement(
                 from,
                 Math.min(base.size(), from + random.nextInt(1, 4)),
-                createWords(random.nextInt(1, 4), 0.3, random));
+                createWords(random.nextInt(1, 4), numberRate, random));
     replacements.add(replacement);
     String retypedSpace = random.nextBoolean() ? " " : "";
     replaceText(
@@ -81,6 +87,7 @@ final class ReplacementWorkload extends Workload {
                     .anyMatch(each -> isNumber(applyReplacements(List.of(each)))));
     if (view.conflicts.isEmpty() && !needsConflict) {
       checkEqual("clean merge", applyReplacements(replacements.stream().distinct().toList()), text);
+      history.addCount("combined replacements", first.equals(second) ? 0 : 1);
       return;
     }
     if (!needsConflict && (first.equals(second) || second.from() > first.to())) {

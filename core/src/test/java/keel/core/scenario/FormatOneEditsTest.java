@@ -361,9 +361,11 @@ class FormatOneEditsTest {
       List<String> sides = listSides(peer);
       assertThat(sides).hasSize(3).contains(unselected.text);
 
+      String shownText = peer.getText("p");
       if (peer.document.listSkippedNodes(peer.revertEdits(selected)).isEmpty()) {
         assertThat(peer.getText("p")).isEqualTo(unselected.text);
       } else {
+        assertThat(peer.getText("p")).isEqualTo(shownText);
         assertThat(listSides(peer)).isEqualTo(sides);
       }
     }

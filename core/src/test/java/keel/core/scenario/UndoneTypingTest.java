@@ -100,6 +100,26 @@ class UndoneTypingTest {
     assertMerge("Set 50 ", 0);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void undoOfOneOfThreeSidesIsSkipped(int authorIndex) {
+    List<Peer> authors = Scenario.createPeers("R(t'50')", 3);
+    List<Id> edits =
+        List.of(
+            authors.get(0).replaceText("t", "50", "60"),
+            authors.get(1).replaceText("t", "50", "70"),
+            authors.get(2).replaceText("t", "50", "80"));
+    Peer.synchronize(authors);
+    Peer peer = authors.get(authorIndex);
+    assertSkipped(peer, peer.undoEdit(edits.get(authorIndex)));
+    Peer.synchronize(authors);
+    assertThat(peer.getText("t")).isEqualTo("80");
+    assertThat(peer.document.listConflicts())
+        .flatMap(Conflict::sides)
+        .map(Conflict.Side::value)
+        .containsExactlyInAnyOrder("60", "70", "80");
+  }
+
   @Test
   void undoOfTypingAfterTheConflictKeepsTheOtherSideHidden() {
     colleague.replaceText("t", "50", "60");
