@@ -16,3 +16,4 @@
 - **Open:** Of 20,000 random schedules of three authors in one quantity, 5 end with a mark that is cut (1), doubled (1) or nested in
   reverse (3); `MarkedValuePropertiesTest` lists them as expected to fail. Each has an undo or a choice. The first two arise in a merge that no edit has stored yet,
   where the extension does not run.
+- **Later:** Skipped undos [changed these schedules](replaced-tests.md#still-weaker). Those five pass, and seed 4900 doubles a mark.

@@ -1,0 +1,56 @@
+# Review of the tests that 0.4.0 replaced
+
+A test that a changed rule outdates needs a replacement that is as strict. The reviewer, a model that wrote none of the changes,
+read the diff of each test that was modified or deleted between `b50e2735` and `3f0bef0c`. Browser, peer and upgrade tests were read, not run.
+
+## Weaker, and now tightened
+
+| Commits | Weakness | Change |
+| --- | --- | --- |
+| `181a534d`, `2d0e3ace` | After a conflict, offline `live_typing` only looked for each word as a substring. That applied to 2,484 of 2,809 sentences. | Each sentence must be whole in the result of some choices, and every result must keep the initial text. |
+| `1205be59` | Only 8 of 1,000 `replacements` histories still combined two different edits. | `digitless_replacements` combines 320 of 1,000. |
+| `1205be59` | `separate_ranges` got a sentence for each range, so it no longer tested separate ranges of one sentence. | `digitless_ranges` has the former separator. |
+| `1205be59` | `FormatOneEditsTest` did not check the text after a skipped revert. | It does. It still accepts a skip or the exact result. |
+| `89ca94c8` | The undo of one of three different sides had no replacement. | `UndoneTypingTest.undoOfOneOfThreeSidesIsSkipped` |
+
+The new rules and workloads have no violation in 10,000 histories each, from seed 0. The workloads ran with both clocks.
+
+## Found in those 10,000 offline `live_typing` histories
+
+Both are expected failures in `KnownTextFaultsTest`. In both, two typists each type a space at one point, and one space is shown.
+
+- **Seed 7879 gives "Drain it.aaa 237", with no conflict.** That violates the unchanged rule. After the merge, one typist's next key precedes the space.
+  The workload uses the initial offset if the page has none of the typist's characters, so it may be at fault. This was not tried in the editor.
+- **8 conflicts have no digit** (seed 278), although the exception for offline clocks was justified by numbers. Their sides are whole.
+  The reviewer first made this a violation; it is a counter, since no content is lost.
+
+## Still weaker
+
+- `91cf5da2`: `MarkedValuePropertiesTest` excludes seed 4900, which passed before, and no longer excludes five others. The undo rule changed its histories,
+  so those five passing does not prove their causes fixed. The same caveat applies to checker seeds with an undo or a choice.
+- `4872b474`: the new rule for slots is an addition, but any conflict other than one of text disables it for the whole table.
+
+## As strict as the new rules allow
+
+| Commits | Verdict |
+| --- | --- |
+| `1205be59`, `9e1ab853` | Exact words became exact sentences. The limit of needless conflicts fell from 33 to 0. Inputs that moved to two sentences have their one-sentence counterpart in `SentenceMergeTest`. |
+| `9e1ab853` | `ReleasedDataUpgradeTest` is exact, but accepts that an upgrade changes shown text: "Tighten the bolts to 60 Nm." becomes a conflict that shows "Torque the bolts to 60 Nm." |
+| `db2f6561` | An undo counts as authoring only sentences without a digit, which the rule does not restrict. |
+| `89ca94c8`, `91cf5da2` | Tests of undone sides now assert the skip, with the text or sides. |
+| `41dcea1b`, `4872b474` | All seeds are kept, and grids and conflicts are exact. A restored reused row must be listed, where a refusal was expected. `selection.spec.ts` pastes instead of typing, and expects the same grid. |
+| `f6bfcf3b` | Only the click in a removed dialog is gone, and a new test checks unseen content. |
+| `05c41e8e`, `fd32b4d9` | Every released history item is still compared. The other expectations became more specific. |
+| `3b8135a1` | The deleted expected failure tested a Pandoc route that the docs warn against. It is withdrawn, not fixed. |
+
+An external script checks that 206 never gets the exponent of a concurrent 2×10⁶. It selects the side "206", which is now "Limit 206 Pa".
+With that value it passes on real peers in 3 of 3 runs, as does its control. `TextMarkTest.hiddenSideDoesNotMarkShownText` and
+`resolutionRemovesMarksOfOtherSide` have the same edits and are stricter: they expect one exact version, where the script accepts either.
+
+## Was moving merged cells built, and did it fail?
+
+Yes, for a plain move. [The patch](merged-cells.patch) applies to `bb863c6c`, and reproduces [the figures](merged-cells.md): 19 `tables` and 31 `spans`
+histories of 20,000 each have a value in another row or column. The same commit without the patch has no violation.
+
+The patch changes only two calls in the planner, and no merge rule. The variant for cells that were never resized has no patch, and the
+scenario table was not rerun. A move with a conflict for a concurrent edit was reasoned about, not built.
