@@ -70,12 +70,21 @@ final class LiveTyping {
     int site = PackedIds.getSiteIndex(firstId);
     boolean hasSeenKey = false;
     boolean hasChanges = false;
+    long precedingId = Long.MIN_VALUE;
     for (Cell cell : sentence) {
       boolean isChanged =
           streamUnseenChangeIds(cell).anyMatch(id -> PackedIds.getSiteIndex(id) == site);
       if (cell.text.length() > 0
           && cell.getSiteIndex() == site
           && cell.getLastId() >= firstId - MAX_KEYSTROKE_ID_DISTANCE) {
+        if (!hasChanges && cell.getLastId() < firstId) {
+          precedingId = cell.getLastId();
+        } else if (!isChanged
+            && precedingId < cell.getLastId()
+            && cell.getLastId() < firstId
+            && cell.countHolders(branches) > 0) {
+          return false; // The author has moved the caret back from this key.
+        }
         hasSeenKey |= !hasChanges && cell.getLastId() < firstId && isInEachBase(cell, branches);
       } else if (isChanged || cell.countHolders(branches) == branches.size()) {
         hasSeenKey = false;
