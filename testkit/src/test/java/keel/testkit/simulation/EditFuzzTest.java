@@ -18,7 +18,6 @@ import keel.testkit.fuzz.Fuzzer;
 import keel.testkit.fuzz.SampleHistory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(value = 600, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class EditFuzzTest {
