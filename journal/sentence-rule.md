@@ -61,5 +61,4 @@ The undo rule changed the histories of `MarkedValuePropertiesTest`: four of its 
 ## Open
 
 - A stored side of a sentence without a digit can take in the next word once its shown word is deleted (`sentences` 40012212). The card shows that range.
-- If a third head lacks a new sentence, all of it counts as changed, so two live insertions in it count as one point (`sentences` 40007476).
 - Sentences without a digit still combine: "Open inlet" can become "Close outlet".

@@ -39,7 +39,22 @@ The cursor now follows it to its host; a seed does not reproduce such a run, so 
   Those keys therefore still use the head that `RevisionCache` recorded.
 - **Rejected unbuilt:** a caret that always stays at the end of the text, because the next key would extend the colleague's word.
 
+## Two later faults
+
+**Equal replacements.** The browser test of two sentences typed at one point failed once, with a conflict of both sentences. It then passed 20 repeats,
+4 runs with a partition during the typing, and 1,000 `live_typing` histories of its sentences, so the suspected sentence rule was not the cause.
+Its users first retype one word. With a partition during that step, it failed in 1 of 4 runs. The merge shows one of the equal words, and the other's cursor
+kept extending its own version, which made the two replacements differ. In 12 schedules of the core, all 6 that continued the cursor conflicted, and none of the others.
+A space after such a word now applies to the merged text (`CursorOperations.endsEqualReplacement`), and none of the 12 conflicts.
+It requires an equal removal, because two new sentences may start with the same word.
+
+**A third head without the sentence** (`sentences` seed 40007476). Every word then counted as changed, so the sentence's author counted as a typist,
+and two insertions around one of their words combined. A site's text is now older if another site's word divides it.
+
 ## Open
+
+In `sentences` seed 1893, a conflict is stored while its sentence has no digit, so it covers only the disputed words. A concurrent undo then restores a number,
+and the range does not grow to the sentence. `KnownTextFaultsTest` has that history.
 
 In the other two real-time failures, both users typed in one word, and one pressed Enter. A split stores the merge, so a word stayed unfinished or fused,
 while a side of the listed conflict had it whole. A split that extends its author's own version was not built. `LiveTypingTest` has the smallest case.

@@ -84,6 +84,7 @@ record CursorOperations(
     if (state != null && isLatestOwnVersion(node, state)) {
       return canRemove(state, splice.deleteCount())
               && needsOwnVersion(node, splice, state, isOutdated)
+              && !endsEqualReplacement(node, splice, state)
           ? state
           : null;
     }
@@ -160,6 +161,33 @@ record CursorOperations(
         || (isInBurst && !own.hasEdgeWordsOf(shown.getSurroundings()))
         || isInConflict(shown)
         || (isInBurst && hasUnstoredConflict(node));
+  }
+
+  /**
+   * Returns whether {@code splice} ends a word that is hidden only because another site made the
+   * same replacement. Extending the own version would make the two replacements conflict.
+   */
+  private boolean endsEqualReplacement(Node node, Operation.Splice splice, State state) {
+    String name = splice.revision();
+    return name != null
+        && splice.deleteCount() == 0
+        && splice.insert().startsWith(" ")
+        && !isAfterShownKey(node, state)
+        && !isInConflict(TextLocation.ofOffset(edit.nodes, state.text(), state.offset()))
+        && hasEqualRemoval(node, state.head())
+        && CharSequence.compare(state.text(), revisions.readCharacters(node, name)) == 0;
+  }
+
+  /** Returns whether an edit that {@code head} lacks repeats a removal by this site. */
+  private boolean hasEqualRemoval(Node node, Entry.TextHead head) {
+    List<Entry.Tombstone> tombstones = edit.nodes.getTextFamily(node).listTombstones();
+    return tombstones.stream()
+        .filter(other -> !head.covers(other.id()))
+        .anyMatch(
+            other ->
+                tombstones.stream()
+                    .filter(own -> edit.isOwnSite(own.id()))
+                    .anyMatch(own -> Arrays.equals(own.key(), other.key())));
   }
 
   private void spliceOwnVersion(State state, Operation.Splice splice, String cursor) {

@@ -1,5 +1,6 @@
 package keel.core.text;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -125,7 +126,8 @@ final class LiveTyping {
 
   /**
    * Text is older if it is initial, if it belongs to a text around the {@code changed} cells that
-   * another site typed, or if its site has since typed at another point of {@code text}.
+   * another site typed, if its site has since typed at another point of {@code text}, or if a word
+   * of another site divides it.
    */
   private static boolean hasOlderTextBetween(List<Cell> text, List<Cell> changed) {
     int from = text.indexOf(changed.getFirst());
@@ -139,13 +141,17 @@ final class LiveTyping {
             .filter(site -> !typists.contains(site))
             .collect(Collectors.toSet());
     Map<Integer, Long> latestIds = findLatestIds(after);
+    List<Integer> siteOrder = new ArrayList<>();
     for (Cell cell : between) {
       int site = cell.getSiteIndex();
       if (site == SiteTable.INITIAL_SITE || olderSites.contains(site)) {
         return true;
       }
       if (cell.kind == Cell.Kind.WORD) {
-        if (isTypedBefore(cell, latestIds)) {
+        if (!siteOrder.contains(site)) {
+          siteOrder.add(site);
+        }
+        if (siteOrder.getLast() != site || isTypedBefore(cell, latestIds)) {
           return true;
         }
         latestIds.put(site, cell.getLastId());

@@ -276,9 +276,9 @@ class KnownTextFaultsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/sentence-rule.md", withExceptions = AssertionError.class)
-  void liveInsertionsAroundAWordOfANewSentenceConflict() {
-    assertHistoriesPass(WorkloadType.SENTENCES, 40007476);
+  @ExpectedToFail(value = "journal/two-typists.md", withExceptions = AssertionError.class)
+  void undoThatRestoresADigitExtendsTheConflictToItsSentence() {
+    assertHistoriesPass(WorkloadType.SENTENCES, 1893);
   }
 
   @Test

@@ -104,6 +104,29 @@ class LiveTypingTest {
     assertThat(peers.getFirst().describeConflicts()).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"-2", "-1", "0", "1", "2"})
+  void sentencesAfterEqualReplacementsStayWhole(int delay) {
+    List<Peer> peers = Scenario.createPeers("R(t'Torque to 50 Nm soon')", 2);
+    List<String> keys = List.of(" set 12 bolts.", " open 3 valves.");
+    for (Peer peer : peers) {
+      String cursor = keys.get(peers.indexOf(peer));
+      String revision = peer.getRevision("t");
+      peer.apply(new Operation.Splice(peer.getId("t"), 16, 4, "now", revision, cursor));
+    }
+    Peer.synchronize(peers);
+    Typist first = new Typist(peers.getFirst(), 19, keys.getFirst());
+    Typist second = new Typist(peers.getLast(), 19, keys.getLast());
+    for (int index = -2; index < 18; index++) {
+      first.typeKey(index);
+      second.typeKey(index - delay);
+      Peer.synchronize(peers);
+    }
+
+    assertThat(peers.getFirst().getText("t")).containsOnlyOnce("now").contains(keys);
+    assertThat(peers.getFirst().describeConflicts()).isEmpty();
+  }
+
   @Test
   void correctedTypingErrorMergesWithAnAppendedWord() {
     List<Peer> peers = Scenario.createPeers("R(t'Open the ')", 2);
