@@ -120,7 +120,9 @@ class LocalEditPropertiesTest {
       } else if (!(operation instanceof Operation.Move && old.id().equals(named))) {
         assertThat(current.parent()).as("parent of %s", old.id()).isEqualTo(old.parent());
       }
-      if (!isInNamedSubtree) {
+      if (isTypedIntoDeletedEmptyBlock(operation, old)) { // That may restore it.
+        unmovedOrder.add(old.id());
+      } else if (!isInNamedSubtree) {
         unmovedOrder.add(old.id());
         assertThat(current.state() == NodeState.LIVE)
             .as("liveness of %s", old.id())
@@ -180,6 +182,14 @@ class LocalEditPropertiesTest {
   private static boolean isReorderedBySplit(Operation operation, Document document, Id id) {
     return operation instanceof Operation.Split
         && document.getNode(id).state() == NodeState.DELETED;
+  }
+
+  private static boolean isTypedIntoDeletedEmptyBlock(Operation operation, NodeView old) {
+    return operation instanceof Operation.Splice splice
+        && splice.node().equals(old.id())
+        && !splice.insert().isEmpty()
+        && old.state() == NodeState.DELETED
+        && old.text().isEmpty();
   }
 
   private static String findText(List<NodeView> nodes, Id id) {
