@@ -16,6 +16,9 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import keel.core.Edit;
+import keel.formats.ShownContentHash;
+import keel.storage.directory.DataDirectory;
 import keel.testkit.process.Directories;
 import keel.testkit.process.Json;
 import keel.testkit.process.Launcher;
@@ -152,6 +155,20 @@ class ReleasedDataUpgradeTest {
       }
       assertReleases("laptop", directory.resolve(name));
     }
+  }
+
+  /**
+   * Peers of one version must show the same manual. Once that version is released, a changed hash
+   * needs new format and protocol versions.
+   */
+  @ParameterizedTest
+  @CsvSource({"2, 4:18f090808b7dc9fd", "3, 4:84e0dee259a3146c"})
+  void mergeResultsAreThoseOfTheFormatVersion(int formatVersion, String expected) throws Exception {
+    selectFormat(formatVersion);
+    long hash =
+        ShownContentHash.computeHash(
+            new DataDirectory(copyFixture("publisher")).openReadOnly().document());
+    assertThat(Edit.FORMAT_VERSION + ":" + Long.toHexString(hash)).isEqualTo(expected);
   }
 
   @Test
