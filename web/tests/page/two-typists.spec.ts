@@ -1,110 +1,146 @@
-/**
- * Two typists on connected peers work in each other's paragraphs. The seed decides the keys, which
- * of them cross on the link, and which precede the reply to an earlier key. Each step waits for its
- * effects and sets the pages' clocks, so the machine's load does not change the order of events.
- */
-import type { Page } from "@playwright/test";
-import { sleep } from "../../src/scheduling";
-import { expect, test, waitForConvergence } from "../support/fixtures";
-import type { TestPeer } from "../support/peer";
-import { listSeeds, Random } from "../support/random";
-import { SlowLink } from "../support/slow-link";
-import { createManual, createParagraph, placeCaret, readTexts } from "./support";
-import { Typist } from "./typist";
+/** Undo and Enter while two users type in one paragraph, with a fixed order of their keys. */
+import type { Page, Route } from "@playwright/test";
+import { expect, waitUntilSaved } from "../support/fixtures";
+import { OpenSection, test as base } from "./open-section";
+import { createParagraph, expectTexts, readTexts } from "./support";
 
-const KEY_INTERVAL_MILLIS = 200;
-const MIN_INPUT_COUNT = 60;
-/** With KEEL_REAL_TIME=1 no step waits for its effects, so a seed does not determine the run. */
-const IS_REAL_TIME = process.env.KEEL_REAL_TIME === "1";
+class Typist extends OpenSection {
+  constructor(
+    page: Page,
+    private readonly colleaguePage: Page,
+    { peer, id }: OpenSection,
+  ) {
+    super(page, peer, id);
+  }
 
-async function listParagraphs(peer: TestPeer, section: string) {
-  return (await peer.exportNodes()).filter(({ parent }) => parent === section);
-}
-
-/** Ignores empty paragraphs, as a deleted one stays on the page while it holds the caret. */
-async function waitUntilPageEqualsPeer(page: Page, peer: TestPeer, section: string) {
-  await expect(async () => {
-    expect(await page.getByTestId("save-state").getAttribute("data-state")).toBe("saved");
-    const expected = (await listParagraphs(peer, section)).map(({ text }) => text);
-    expect((await readTexts(page)).filter(Boolean)).toEqual(expected.filter(Boolean));
-  }).toPass({ intervals: [40], timeout: 30_000 });
-}
-
-for (const seed of listSeeds("1-6")) {
-  test(`two typists keep each word whole, seed ${seed}`, async ({ startPeers, openEditor }) => {
-    const links = [new SlowLink(), new SlowLink()];
-    const peers = await startPeers(createManual(createParagraph("Start.")), 2, links);
-    const section = await peers[0].findNodeId("Pumps");
-    const node = await peers[0].findNodeId("Start.");
-    const trace: string[] = [];
-    let requestsReleased = Promise.resolve();
-    const typists = await Promise.all(
-      peers.map(async (peer, index) => {
-        const page = await openEditor(peer, `User ${index}`, section);
-        await page.route("**/edits", async (route) => {
-          await requestsReleased;
-          trace.push(`> ${index} ${route.request().postData()}`);
-          await route.continue();
-        });
-        await placeCaret(page, node);
-        // Without line wrapping, Home and End reach the ends of a paragraph.
-        await page.evaluate(() =>
-          document.styleSheets[0]!.insertRule("[data-text] { white-space: pre !important }"),
-        );
-        return new Typist(page, seed, index, MIN_INPUT_COUNT);
-      }),
-    );
-    const waitForPages = () =>
-      Promise.all(
-        typists.map(({ page }, index) => waitUntilPageEqualsPeer(page, peers[index]!, section)),
-      );
-    const startMillis = Date.now();
-    const sendInputs = async (step: number) => {
-      const caretNodes = await Promise.all(typists.map((typist) => typist.findCaretNode()));
-      const results = typists.map(async (typist, index) => {
-        const { page, inputs } = typist;
-        if (!IS_REAL_TIME) await page.clock.setFixedTime(startMillis + step * KEY_INTERVAL_MILLIS);
-        await typist.sendInput(inputs[step], caretNodes[1 - index]);
-        return `'${inputs[step] ?? ""}' → ${(await readTexts(page)).join("¶")}`;
-      });
-      const [lines] = await Promise.all([Promise.all(results), sleep(KEY_INTERVAL_MILLIS)]);
-      trace.push(lines.map((line) => line.padEnd(70)).join(" "));
-    };
-
-    const random = new Random(seed, typists.length);
-    for (let step = 0; typists.some(({ inputs }) => step < inputs.length);) {
-      if (IS_REAL_TIME) {
-        await sendInputs(step++);
-        continue;
-      }
-      let releaseRequests = () => {};
-      requestsReleased = new Promise((resolve) => (releaseRequests = resolve));
-      const resumeCallbacks = links.map((link) => link.pauseDelivery());
-      for (let count = random.drawItem([1, 1, 1, 2]); count > 0; count--) await sendInputs(step++);
-      releaseRequests();
-      await waitForPages();
-      for (const resumeDelivery of resumeCallbacks) resumeDelivery();
-      await waitForConvergence(...peers);
-      await waitForPages();
-      trace.push("");
+  /** Types `text`. Each key is saved and shown on both pages before the next. */
+  async typeText(text: string): Promise<void> {
+    for (const key of text) {
+      await this.page.keyboard.type(key);
+      await this.waitUntilSynchronized();
     }
-    await waitForPages();
-    await waitForConvergence(...peers);
-    await waitForPages();
+  }
 
-    const paragraphs = await listParagraphs(peers[0], section);
-    const splitWords = (texts: string[]) => texts.join(" ").split(/\s+/).filter(Boolean);
-    const texts = paragraphs.map(({ text }) => text);
-    const sides = paragraphs.flatMap(({ conflicts = [] }) => conflicts.flatMap((c) => c.values));
-    const typedWords = ["Start.", ...typists.flatMap(({ words }) => words)];
-    const [shownWords, sideWords] = [splitWords(texts), splitWords(sides)];
-    expect(
-      {
-        lost: typedWords.filter((word) => ![...shownWords, ...sideWords].includes(word)),
-        garbled: shownWords.filter((word) => !typedWords.includes(word)),
-        repeated: shownWords.filter((word, index) => shownWords.indexOf(word) < index),
-      },
-      [...trace, JSON.stringify({ texts, sides })].join("\n"),
-    ).toEqual({ lost: [], garbled: [], repeated: [] });
+  /** Types `text`, and holds the request of its first key until the returned function is called. */
+  async typeDelayedText(text: string): Promise<() => Promise<void>> {
+    let holdRequest!: (route: Route) => void;
+    const heldRequest = new Promise<Route>((resolve) => (holdRequest = resolve));
+    await this.page.route("**/edits", holdRequest, { times: 1 });
+    await this.page.keyboard.type(text.slice(0, 1));
+    const route = await heldRequest;
+    await this.page.keyboard.type(text.slice(1));
+    return async () => {
+      await route.continue();
+      await waitUntilSaved(this.page);
+    };
+  }
+
+  async waitUntilSynchronized(): Promise<void> {
+    await waitUntilSaved(this.page);
+    await expect
+      .poll(() => readTexts(this.colleaguePage), { intervals: [20] })
+      .toEqual(await readTexts(this.page));
+  }
+
+  async readSectionText(): Promise<string> {
+    await this.waitUntilSynchronized();
+    return (await readTexts(this.page)).join("\n");
+  }
+}
+
+const test = base.extend<{ openTypists: (text: string) => Promise<[Typist, Typist]> }>({
+  openTypists: ({ openSection, openEditor }, use) =>
+    use(async (text) => {
+      const section = await openSection(createParagraph(text));
+      const [first, second] = [section.page, await openEditor(section.peer, "Bo", section.id)];
+      await expectTexts(second, [text]);
+      for (const page of [first, second]) await page.clock.setFixedTime(Date.now());
+      return [new Typist(first, second, section), new Typist(second, first, section)];
+    }),
+});
+
+test("a skipped undo does not move the caret", async ({ openTypists }) => {
+  const [ann, bo] = await openTypists("Set valve 2 to  bar");
+  await bo.selectText("Set valve 2 to  bar|");
+  await ann.selectText("Set valve 2 to | bar");
+  await ann.page.keyboard.insertText("125");
+  await ann.waitUntilSynchronized();
+  await bo.typeText(" now");
+
+  await ann.undoStep();
+  await expectTexts(ann.page, ["Set valve 2 to 125 bar now"]);
+  await ann.typeText(" or 130");
+
+  test.fail();
+  await ann.expectExport("para:Set valve 2 to 125 or 130 bar now");
+});
+
+test("an undone Enter leaves the caret outside a colleague's number", async ({ openTypists }) => {
+  const [ann, bo] = await openTypists("Tighten to");
+  await ann.selectText("Tighten to|");
+  await ann.typeText(" 12");
+  await bo.selectText("Tighten to 12|");
+  await bo.typeText("\n");
+  await ann.typeText("50 Nm.");
+
+  await bo.undoStep();
+  await expectTexts(bo.page, ["Tighten to 1250 Nm."]);
+  await bo.typeText(" Use 48");
+
+  test.fail();
+  expect(await bo.readSectionText()).toContain(" 1250 ");
+});
+
+test("a typed number can be undone after a colleague types in its sentence", async ({
+  openTypists,
+}) => {
+  const [ann, bo] = await openTypists("Set to  bar");
+  await bo.selectText("Set to  bar|");
+  await ann.selectText("Set to | bar");
+  await ann.typeText("125");
+  await bo.typeText(" now");
+
+  await ann.undoStep();
+
+  test.fail();
+  await ann.expectExport("para:Set to  bar now");
+});
+
+test("keys that are queued while a colleague undoes a split are saved", async ({ openTypists }) => {
+  const [ann, bo] = await openTypists("Stop. Fit part");
+  await ann.selectText("Stop. Fit part|");
+  await bo.selectText("Stop. |Fit part");
+  await ann.typeText(" 12");
+  await bo.typeText("\n");
+  await ann.typeText("34");
+  const releaseRequest = await ann.typeDelayedText("56");
+
+  await bo.undoStep();
+  await releaseRequest();
+  await ann.typeText("7");
+
+  test.fail();
+  expect(await ann.readSectionText()).toContain("Fit part 1234567");
+});
+
+for (const [initialText, annText, boText] of [
+  ["50 bar is the limit.", "125 Nm", "48 bolts"],
+  ["Open the valve.", "Use 48 bolts.", "Tighten 125 Nm."],
+] as const) {
+  test(`two paragraphs typed concurrently before "${initialText}" are both shown whole`, async ({
+    openTypists,
+  }) => {
+    const [ann, bo] = await openTypists(initialText);
+    for (const typist of [ann, bo]) await typist.selectText(`|${initialText}`);
+    const releaseAnnRequest = await ann.typeDelayedText(`${annText}\n`);
+    const releaseBoRequest = await bo.typeDelayedText(boText);
+
+    await releaseBoRequest();
+    await releaseAnnRequest();
+    await ann.waitUntilSynchronized();
+    await bo.typeText("\n");
+
+    test.fail();
+    expect((await readTexts(ann.page)).sort()).toEqual([initialText, annText, boText].sort());
   });
 }

@@ -1,0 +1,21 @@
+# Undo and Enter while two users type in one paragraph
+
+Timed key sequences on two connected peers (150 and 180 ms per key) found five faults. `web/tests/page/two-typists.spec.ts` replaces the timing
+with a fixed order of requests from two tabs of one peer.
+
+| Input | Result on two peers | On 0.3.0 | Result in the test |
+| --- | --- | --- | --- |
+| A types 125, Ctrl+Z, 130 while B types in that sentence | The undo is skipped with a notice, but moves the caret: "130125" | 130 | the same |
+| B splits the paragraph before A's caret and undoes that | One digit of A is dropped, with a notice (8 of 8 runs, but not in one later run) | the same | the same |
+| B presses End, Enter, Ctrl+Z while A types 1250 | B's caret returns inside the number: "12 Use bolt 4850 Nm" | the same | the same |
+| Both press Home, type a value and press Enter before "50 bar" | "48 bolts", "1250", " bar is the limit.", in a listed conflict | the same | "48 bolts" is hidden |
+| Both press Home, type a sentence and press Enter | One sentence is hidden in a listed conflict, and "Open the valve." is split after "Open" | no better | one sentence is hidden |
+
+The last two tests assert the whole correct result, but reproduce only the hidden text. None of three request orders (alternating saved keys,
+concurrent pairs of keys, concurrent whole texts) gave "1250" or split the existing text.
+
+## Orders that did not reproduce a fault
+
+- One key in flight during the undo of a split is saved. The dropped key is the one queued behind it.
+- The undo of 125 is applied if it was one insertion and the sentence has no other digit. Three keys are three edits, and the undo of the last
+  would leave a digit in a changed sentence, so the peer skips it.
