@@ -54,3 +54,14 @@ histories of 20,000 each have a value in another row or column. The same commit 
 
 The patch changes only two calls in the planner, and no merge rule. The variant for cells that were never resized has no patch, and the
 scenario table was not rerun. A move with a conflict for a concurrent edit was reasoned about, not built.
+
+## Later replacements
+
+Another model read these, and ran nothing.
+
+| Commit | Verdict |
+| --- | --- |
+| `ff069bed`, `EditApiTest`; `931ea2cb` | As strict |
+| `de54d67c`, `clipboard.spec.ts` | Weaker by itself; `cell-input.spec.ts` asserts the separate lines. |
+| `ff069bed`, the Lean replay | Weaker: a repeated marker skipped all checks. As the reader proposed, it now skips only the context's coverage, and needs an outer marker of the same edit. |
+| `61a3cfeb`, `LocalEditPropertiesTest` | Weaker: typing could restore any deleted, empty node. That now needs a weak marker in the node's history. **It still accepts either state for such a node.** |

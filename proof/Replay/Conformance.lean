@@ -24,19 +24,21 @@ def checkDelete (s : State) (visible : List Id) (edit : Edit) : Except String (L
   let forest := resolveForest s
   let markers := listKind (listInsertions edit.changes) .delete
   let isRepetition := fun (marker : Entry) =>
+    (markers.any fun outer => outer.node ≠ marker.node ∧ outer.node ∈ forest.listPath marker.node) &&
     (listKind entries .delete).any fun earlier =>
       earlier ∉ markers ∧ earlier.node = marker.node ∧ earlier.context = marker.context
-  (markers.take 1 ++ (markers.drop 1).filter (!isRepetition ·)).mapM fun marker => do
+  markers.filterMapM fun marker => do
     for node in visible do
       if marker.node ∈ forest.listPath node ∧ ¬(createForest s).IsAcyclicAbove node then
         throw s!"delete {edit.id} leaves a rejected candidate without a skip marker"
     unless marker ∈ listMarkers (selectNode entries marker.node) do
       throw s!"delete {edit.id} is superseded at once"
+    if isRepetition marker then return none
     for e in entries do
       if e.kind ∈ [.target, .origin, .skip, .undo] ∧ e.node ∈ visible ∧
           marker.node ∈ forest.listPath e.node ∧ !marker.coversId e.id then
         throw s!"the context of delete {edit.id} lacks {describeChange true e}"
-    return "checked delete"
+    return some "checked delete"
 
 /-- A split and its undo meet the hypothesis of `split_and_undo_are_invisible`, unless the split
 also retired a rejected move, renewed its node's key, pruned a keep marker or divided joined

@@ -26,7 +26,12 @@ class LocalEditPropertiesTest {
           history.editCheck =
               (before, operation, replica, message) -> {
                 if (!repeatsSplit(message, history.sites, before)) {
-                  checkEffect(before, operation, replica.document, message.created());
+                  checkEffect(
+                      before,
+                      operation,
+                      replica.document,
+                      message.created(),
+                      listDeletedAsEmpty(replica, history.sites));
                 }
               };
           history.runSteps(70);
@@ -91,7 +96,11 @@ class LocalEditPropertiesTest {
   }
 
   private static void checkEffect(
-      List<NodeView> before, Operation operation, Document document, List<Id> created) {
+      List<NodeView> before,
+      Operation operation,
+      Document document,
+      List<Id> created,
+      List<Id> deletedAsEmpty) {
     Id named =
         switch (operation) {
           case Operation.Move move -> move.node();
@@ -120,7 +129,8 @@ class LocalEditPropertiesTest {
       } else if (!(operation instanceof Operation.Move && old.id().equals(named))) {
         assertThat(current.parent()).as("parent of %s", old.id()).isEqualTo(old.parent());
       }
-      if (isTypedIntoDeletedEmptyBlock(operation, old)) { // That may restore it.
+      if (deletedAsEmpty.contains(old.id())
+          && isTypedIntoDeletedEmptyBlock(operation, old)) { // That may restore it.
         unmovedOrder.add(old.id());
       } else if (!isInNamedSubtree) {
         unmovedOrder.add(old.id());
@@ -182,6 +192,14 @@ class LocalEditPropertiesTest {
   private static boolean isReorderedBySplit(Operation operation, Document document, Id id) {
     return operation instanceof Operation.Split
         && document.getNode(id).state() == NodeState.DELETED;
+  }
+
+  private static List<Id> listDeletedAsEmpty(Replica replica, SiteTable sites) {
+    return replica.log.stream()
+        .flatMap(message -> message.steps().stream())
+        .filter(step -> step.entry() instanceof Entry.DeleteMarker marker && marker.isWeak())
+        .map(step -> sites.unpack(step.node()))
+        .toList();
   }
 
   private static boolean isTypedIntoDeletedEmptyBlock(Operation operation, NodeView old) {
