@@ -304,4 +304,22 @@ class KnownTextFaultsTest {
       assertThat(IntentionChecker.checkHistories(type, seed, 1).failures()).isEmpty();
     }
   }
+
+  @Test
+  @ExpectedToFail(value = "the cause is not diagnosed", withExceptions = AssertionError.class)
+  void liveHistoryInventsNoSentence() {
+    checkSeeds(WorkloadType.SENTENCES, 90000844);
+  }
+
+  @Test
+  @ExpectedToFail(value = "the cause is not diagnosed", withExceptions = AssertionError.class)
+  void tracedCharactersFormNoNewWordInASide() {
+    checkSeeds(WorkloadType.TRACED_CHARACTERS, 90000162);
+  }
+
+  @Test
+  @ExpectedToFail(value = "the cause is not diagnosed", withExceptions = AssertionError.class)
+  void hotParagraphDoublesNoToken() {
+    checkSeeds(WorkloadType.HOT_PARAGRAPH, 90000529);
+  }
 }
