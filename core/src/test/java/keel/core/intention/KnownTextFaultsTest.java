@@ -308,18 +308,18 @@ class KnownTextFaultsTest {
   @Test
   @ExpectedToFail(value = "the cause is not diagnosed", withExceptions = AssertionError.class)
   void liveHistoryInventsNoSentence() {
-    checkSeeds(WorkloadType.SENTENCES, 90000844);
+    assertHistoriesPass(WorkloadType.SENTENCES, 90000844);
   }
 
   @Test
   @ExpectedToFail(value = "the cause is not diagnosed", withExceptions = AssertionError.class)
   void tracedCharactersFormNoNewWordInASide() {
-    checkSeeds(WorkloadType.TRACED_CHARACTERS, 90000162);
+    assertHistoriesPass(WorkloadType.TRACED_CHARACTERS, 90000162);
   }
 
   @Test
   @ExpectedToFail(value = "the cause is not diagnosed", withExceptions = AssertionError.class)
   void hotParagraphDoublesNoToken() {
-    checkSeeds(WorkloadType.HOT_PARAGRAPH, 90000529);
+    assertHistoriesPass(WorkloadType.HOT_PARAGRAPH, 90000529);
   }
 }
