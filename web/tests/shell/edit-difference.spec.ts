@@ -12,6 +12,7 @@ test("an edit in a conflicted sentence shows no other author's change", async ({
     await first.submitEdit("Ada", { op: "text", node, offset: 10, delete: 2, insert: "55" });
     await second.submitEdit("Ben", { op: "text", node, offset: 0, delete: 6, insert: "M8" });
   });
+  await expect.poll(async () => (await second.api.getStatus()).hasHistory).toBe(true);
   const panel = await openPanel(await openEditor(second, "Ben", node), "Edits");
   await expect(panel.locator("ins").filter({ hasText: /M8|55/ }).first()).toBeVisible();
   test.fail(true, "the difference is between merged states, which show different sides");
