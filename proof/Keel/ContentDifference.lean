@@ -3,7 +3,7 @@ import Keel.Entry
 /-!
 # The executed form of a node's content
 
-Mirrors `keel.core.tree.TextDifference` and `ExecutedForm.addValueChanges`.
+Mirrors `keel.core.paragraph.TextDifference` and `ExecutedForm.addValueChanges`.
 -/
 
 namespace Keel

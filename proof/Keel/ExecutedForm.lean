@@ -3,7 +3,7 @@ import Keel.Arrivals
 /-!
 # The executed form
 
-Mirrors `keel.core.tree.ExecutedForm`: arrivals, then content changes and deletes. Java emits the
+Mirrors `keel.core.event.ExecutedForm`: arrivals, then content changes and deletes. Java emits the
 latter two in the order in which the edit touched the nodes; changes of different nodes commute.
 -/
 

@@ -4,7 +4,7 @@ import Keel.TextMerger
 /-!
 # The text of a paragraph
 
-Mirrors `keel.core.tree.TextResolution` for one member of a text family. The merge is modelled
+Mirrors `keel.core.paragraph.TextResolution` for one member of a text family. The merge is modelled
 within a paragraph. For concurrent edits across a join, a paragraph break that not all heads have, or
 pruned tombstones, the proposal is shown as it is, and no theorem says what it contains.
 -/

@@ -3,7 +3,7 @@ import Keel.Causality
 /-!
 # The versions of a text
 
-Mirrors `keel.core.text.Lifetime` and `keel.core.tree.TextHeads`. Each edit of a text replaces the
+Mirrors `keel.core.text.Lifetime` and `keel.core.paragraph.TextHeads`. Each edit of a text replaces the
 heads that it has seen by its own, and leaves a tombstone for what it removes. So the state alone
 tells what the author of each head had.
 -/

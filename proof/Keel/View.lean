@@ -5,7 +5,7 @@ import Keel.Paragraphs
 /-!
 # What a user sees
 
-Mirrors `keel.core.tree.NodeViews`, `NodeText`, `Joins` and `TextSlice`. The view is a function of
+Mirrors `keel.core.paragraph.NodeViews`, `NodeText`, `Joins` and `TextSlice`. The view is a function of
 the state and of a `policy`, which proposes a text for each paragraph (see `Keel.TextMerger`).
 -/
 

@@ -8,7 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import keel.formats.ImportedManual;
+import keel.formats.importer.ImportedManual;
 import keel.peer.Manuals;
 import keel.peer.access.AdminKey;
 import keel.storage.disk.Disk;

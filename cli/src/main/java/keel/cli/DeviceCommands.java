@@ -17,7 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import keel.formats.JsonReader;
+import keel.formats.json.JsonReader;
 import keel.peer.Manuals;
 import keel.peer.access.AdminKey;
 import keel.peer.api.admin.DeviceResource;

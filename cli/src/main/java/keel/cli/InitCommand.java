@@ -5,7 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import keel.core.NodeContent;
-import keel.formats.ImportedManual;
+import keel.formats.importer.ImportedManual;
 import keel.storage.directory.DataDirectory;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;

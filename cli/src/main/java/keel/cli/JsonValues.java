@@ -8,7 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import keel.formats.Json;
+import keel.formats.json.Json;
 
 /**
  * The scalars of a JSON reply, by JSON Pointer. An absent or null one reads as empty, 0 or false.

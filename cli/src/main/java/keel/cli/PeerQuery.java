@@ -12,7 +12,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
-import keel.formats.JsonReader;
+import keel.formats.json.JsonReader;
 import keel.peer.Endpoint;
 import keel.storage.StorageException;
 import org.jspecify.annotations.Nullable;

@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import keel.core.ArchiveUnavailableException;
 import keel.core.InvalidOperationException;
-import keel.formats.Json;
+import keel.formats.json.Json;
 import keel.peer.api.recovery.RecoveryPages;
 import keel.peer.http.HttpException;
 import keel.peer.http.JsonFields;

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
-import keel.formats.JsonReader;
+import keel.formats.json.JsonReader;
 import keel.peer.api.context.Paging;
 import keel.peer.http.JsonFields;
 import org.jspecify.annotations.Nullable;

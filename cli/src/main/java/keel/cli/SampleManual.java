@@ -6,7 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import keel.formats.Formats;
-import keel.formats.ImportedManual;
+import keel.formats.importer.ImportedManual;
 
 /** The maintenance manual of a fictional ferry. */
 final class SampleManual {

@@ -5,8 +5,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import keel.formats.Formats;
-import keel.formats.ImportOptions;
-import keel.formats.ImportedManual;
+import keel.formats.importer.ImportOptions;
+import keel.formats.importer.ImportedManual;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 

@@ -8,7 +8,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.concurrent.Callable;
-import keel.formats.Json;
+import keel.formats.json.Json;
 import keel.peer.Manuals;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;

@@ -11,7 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import keel.formats.JsonReader;
+import keel.formats.json.JsonReader;
 import keel.peer.Endpoint;
 import keel.peer.Manuals;
 import keel.peer.Peer;

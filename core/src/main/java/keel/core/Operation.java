@@ -135,7 +135,7 @@ public sealed interface Operation {
   record Undo(Id edit) implements Operation {}
 
   /**
-   * As {@link Undo}, for any edits of any peer; {@link keel.core.edit.RevertPlanner} makes it.
+   * As {@link Undo}, for any edits of any peer; {@link keel.core.revert.RevertPlanner} makes it.
    *
    * @param isReverted whether one of those edits has spent an id
    */

@@ -22,8 +22,7 @@ import org.junit.jupiter.api.condition.EnabledOnJre;
 class PinnedUnicodeTest {
   /** These answer one peer's query, plan its local edit, or format its error messages. */
   private static final Pattern LOCAL_CLASS =
-      Pattern.compile(
-          "keel/core/(search/|history/|(Range)?Replacement|NumberTokens|edit/Arguments\\.)");
+      Pattern.compile("keel/core/(search/|history/|replace/|edit/context/Arguments\\.)");
 
   /** The flags of a pattern are not in the constant pool, so they must be written inline. */
   private static final Pattern FORBIDDEN_MEMBER =
@@ -54,7 +53,8 @@ class PinnedUnicodeTest {
 
   @Test
   void scanFindsMethodReferencesAndRegexes() throws IOException, URISyntaxException {
-    Path file = findClassDirectory(PinnedUnicode.class).resolve("keel/core/NumberTokens.class");
+    Path file =
+        findClassDirectory(PinnedUnicode.class).resolve("keel/core/replace/NumberTokens.class");
 
     assertThat(listForbiddenUses(file))
         .contains("java/lang/Character.isLetter(I)Z")

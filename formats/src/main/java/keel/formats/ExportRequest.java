@@ -5,6 +5,7 @@ import keel.core.Id;
 import keel.core.InvalidOperationException;
 import keel.core.NodeState;
 import keel.formats.comparison.ChangeBars;
+import keel.formats.jsonl.ExportScope;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -16,10 +16,16 @@ import keel.core.Id;
 import keel.formats.exporter.ManualIndex;
 import keel.formats.exporter.XmlExporter;
 import keel.formats.html.HtmlExporter;
+import keel.formats.importer.ImportException;
+import keel.formats.importer.ImportOptions;
 import keel.formats.importer.ImportScopes;
+import keel.formats.importer.ImportedManual;
 import keel.formats.importer.PictureImporter;
 import keel.formats.importer.ProgressInput;
 import keel.formats.importer.XmlImporter;
+import keel.formats.jsonl.ExportScope;
+import keel.formats.jsonl.JsonLinesExporter;
+import keel.formats.jsonl.JsonLinesImporter;
 import keel.formats.picture.BlobSource;
 
 /** The entry points of import and export, and the only dispatch on the format. */

@@ -15,6 +15,10 @@ import java.util.Deque;
 import java.util.List;
 import java.util.regex.Pattern;
 import keel.core.NodeContent;
+import keel.formats.importer.ImportException;
+import keel.formats.json.Json;
+import keel.formats.jsonl.JsonLinesImporter;
+import keel.formats.jsonl.NodeJson;
 
 /**
  * Hands parsed subtrees to a running peer through a JSON Lines file in its data directory. A

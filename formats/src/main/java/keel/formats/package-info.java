@@ -1,2 +1,2 @@
-/** Import and export of manuals, and the JSON form of a node that the HTTP interface shares. */
+/** The entry point for the import and export of manuals. */
 package keel.formats;

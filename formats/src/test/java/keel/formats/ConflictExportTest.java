@@ -21,6 +21,7 @@ import keel.core.Operation;
 import keel.core.Position;
 import keel.core.document.Document;
 import keel.core.document.PendingEdit;
+import keel.formats.jsonl.ExportScope;
 import keel.formats.picture.BlobSource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;

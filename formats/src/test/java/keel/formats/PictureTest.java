@@ -22,6 +22,8 @@ import keel.core.NodeView;
 import keel.core.Operation;
 import keel.core.Position;
 import keel.core.document.Document;
+import keel.formats.importer.ImportedManual;
+import keel.formats.jsonl.ExportScope;
 import keel.formats.picture.BlobSource;
 import keel.formats.picture.PictureType;
 import org.junit.jupiter.api.Test;

@@ -30,6 +30,7 @@ import keel.core.Id;
 import keel.core.Operation;
 import keel.core.Position;
 import keel.core.document.Document;
+import keel.formats.jsonl.ExportScope;
 import keel.formats.picture.BlobSource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;

@@ -32,6 +32,7 @@ import keel.core.NodeView;
 import keel.core.Operation;
 import keel.core.Position;
 import keel.core.document.Document;
+import keel.formats.importer.ImportOptions;
 import keel.formats.presentation.MovedScopes;
 import keel.formats.xml.Reserved;
 import org.junit.jupiter.api.Test;

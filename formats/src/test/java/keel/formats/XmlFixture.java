@@ -28,6 +28,7 @@ import keel.core.Operation;
 import keel.core.Position;
 import keel.core.document.Document;
 import keel.core.document.PendingEdit;
+import keel.formats.jsonl.ExportScope;
 import keel.formats.picture.BlobSource;
 
 /** Builds manuals, and runs the external programs that check their exports. */

@@ -23,6 +23,8 @@ import keel.core.NodeContent;
 import keel.core.Operation;
 import keel.core.Position;
 import keel.core.document.Document;
+import keel.formats.importer.ImportException;
+import keel.formats.importer.ImportOptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;

@@ -6,7 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import keel.formats.JsonReader;
+import keel.formats.json.JsonReader;
 import keel.peer.http.JsonFields;
 import keel.storage.directory.DataDirectory;
 import org.jspecify.annotations.Nullable;

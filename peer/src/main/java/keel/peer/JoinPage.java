@@ -11,7 +11,7 @@ import java.nio.file.Path;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import keel.peer.editor.StaticFiles;
+import keel.peer.api.editor.StaticFiles;
 import keel.peer.http.AccessGuard;
 import keel.peer.http.Exchange;
 import keel.peer.http.HttpException;

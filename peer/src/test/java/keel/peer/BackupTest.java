@@ -23,7 +23,7 @@ import keel.core.Edit;
 import keel.core.Id;
 import keel.core.NodeContent;
 import keel.core.Version;
-import keel.formats.ImportedManual;
+import keel.formats.importer.ImportedManual;
 import keel.peer.access.AdminKey;
 import keel.replication.PeerAddress;
 import keel.storage.archive.ArchiveFile;

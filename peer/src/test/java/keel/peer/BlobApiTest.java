@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Map;
 import keel.core.Mark;
 import keel.core.NodeContent;
-import keel.formats.ImportedManual;
+import keel.formats.importer.ImportedManual;
 import keel.storage.blob.BlobStore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;

@@ -14,7 +14,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import keel.core.NodeContent;
-import keel.formats.ImportedManual;
+import keel.formats.importer.ImportedManual;
 import keel.peer.access.AdminKey;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;

@@ -20,7 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import keel.core.NodeContent;
-import keel.formats.ImportedManual;
+import keel.formats.importer.ImportedManual;
 
 /** A peer in this process, driven through real HTTP. Single quotes in JSON stand for double. */
 final class PeerFixture implements AutoCloseable {

@@ -15,7 +15,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import keel.core.NodeContent;
 import keel.formats.Formats;
-import keel.formats.ImportedManual;
+import keel.formats.importer.ImportedManual;
 import keel.peer.link.Invitation;
 import keel.storage.Manifest;
 import keel.storage.directory.DataDirectory;

@@ -7,9 +7,9 @@ import keel.core.FixedVersion;
 import keel.core.Id;
 import keel.core.Operation;
 import keel.core.document.DocumentSnapshot;
-import keel.core.edit.RevertPlanner;
 import keel.core.history.ChangeHistory;
 import keel.core.history.HistoryCheck;
+import keel.core.revert.RevertPlanner;
 
 /**
  * A snapshot with the stored edits that led to it. Created on the event loop, and used by one

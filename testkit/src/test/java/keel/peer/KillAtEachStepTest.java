@@ -18,7 +18,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import keel.core.NodeContent;
-import keel.formats.ImportedManual;
+import keel.formats.importer.ImportedManual;
 import keel.storage.directory.DataDirectory;
 import keel.testkit.process.Directories;
 import keel.testkit.process.Launcher;

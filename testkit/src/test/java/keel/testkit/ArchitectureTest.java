@@ -6,6 +6,7 @@ import static com.tngtech.archunit.core.domain.JavaClass.Predicates.type;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.AccessTarget;
@@ -77,9 +78,56 @@ class ArchitectureTest {
   }
 
   @Test
+  void packagesFormNoCycle() {
+    slices().matching("keel.(**)").should().beFreeOfCycles().check(PRODUCT);
+  }
+
+  @Test
+  void corePackagesDependInOneDirection() {
+    assertPackageOrder(
+        "keel.core",
+        "",
+        "search",
+        "replace",
+        "state",
+        "composition",
+        "text",
+        "legacy",
+        "codec",
+        "table",
+        "tree",
+        "paragraph",
+        "conflict",
+        "event",
+        "ot",
+        "history",
+        "view",
+        "table.command",
+        "edit.context",
+        "edit.tree",
+        "edit.text",
+        "edit",
+        "revert",
+        "document");
+  }
+
+  @Test
   void apiPackagesDependInOneDirection() {
     assertPackageOrder(
-        "keel.peer.api", "metrics", "events", "context", "admin", "read", "edit", "recovery", "");
+        "keel.peer.api",
+        "metrics",
+        "events",
+        "context",
+        "presentation",
+        "admin",
+        "edit",
+        "page",
+        "read",
+        "recovery",
+        "editor",
+        "release",
+        "review",
+        "");
   }
 
   @Test

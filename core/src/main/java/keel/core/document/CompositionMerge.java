@@ -12,6 +12,7 @@ import keel.core.codec.CompositionDecoder;
 import keel.core.codec.EncodedComposition;
 import keel.core.composition.CounterRange;
 import keel.core.composition.NodeDelta;
+import keel.core.view.Header;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -17,17 +17,19 @@ import keel.core.Version;
 import keel.core.codec.EditedNodes;
 import keel.core.codec.EncodedComposition;
 import keel.core.edit.EditBuilder;
-import keel.core.edit.RevisionCache;
-import keel.core.edit.UndoHistory;
+import keel.core.edit.context.UndoHistory;
+import keel.core.edit.text.RevisionCache;
+import keel.core.event.ExecutedForm;
 import keel.core.ot.IndexedIntegrator;
 import keel.core.ot.Step;
+import keel.core.paragraph.NodeText;
 import keel.core.state.Node;
 import keel.core.state.NodeSource;
 import keel.core.state.NodeTable;
 import keel.core.state.SiteTable;
-import keel.core.tree.ExecutedForm;
-import keel.core.tree.NodeText;
 import keel.core.tree.TreeResolver;
+import keel.core.view.Header;
+import keel.core.view.StateView;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -338,12 +340,12 @@ public final class Document extends StateView {
   }
 
   @Override
-  NodeSource getNodes() {
+  public NodeSource getNodes() {
     return uncachedNodes;
   }
 
   @Override
-  void forEachIndexed(int mask, long family, NodeStore.IndexConsumer consumer) {
+  public void forEachIndexed(int mask, long family, NodeStore.IndexConsumer consumer) {
     checkNoPendingEdit();
     nodes.saveNodes();
     records.forEachIndexed(mask, family, consumer);

@@ -24,7 +24,7 @@ import keel.core.NodeStore;
 import keel.core.NodeView;
 import keel.core.Position;
 import keel.core.codec.EncodedComposition;
-import keel.core.edit.RevertPlanner;
+import keel.core.conflict.ChoiceConflicts;
 import keel.core.history.ChangeFinder;
 import keel.core.history.ChangeHistory;
 import keel.core.history.ComparedState;
@@ -36,6 +36,8 @@ import keel.core.history.MemoryArea;
 import keel.core.history.NodeHistory;
 import keel.core.history.PastTree;
 import keel.core.history.ReadMark;
+import keel.core.paragraph.NodeViews;
+import keel.core.revert.RevertPlanner;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.KeyRange;
@@ -44,10 +46,12 @@ import keel.core.state.NodeOutline;
 import keel.core.state.NodeSource;
 import keel.core.state.PackedIds;
 import keel.core.tree.Candidates;
-import keel.core.tree.ChoiceConflicts;
 import keel.core.tree.Joins;
-import keel.core.tree.NodeViews;
 import keel.core.tree.Placements;
+import keel.core.view.ConflictIndex;
+import keel.core.view.Header;
+import keel.core.view.RecordIndex;
+import keel.core.view.StateView;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -299,18 +303,18 @@ public final class DocumentSnapshot extends StateView {
   }
 
   @Override
-  NodeSource getNodes() {
+  public NodeSource getNodes() {
     return nodes;
   }
 
   @Override
-  void forEachIndexed(int mask, long family, NodeStore.IndexConsumer consumer) {
+  public void forEachIndexed(int mask, long family, NodeStore.IndexConsumer consumer) {
     records.forEachIndexed(mask, family, consumer);
   }
 
   /** Reads the unlisted nodes of a split family once, and not once for each member. */
   @Override
-  LongArrayList findUnlistedChildren(Node parent) {
+  public LongArrayList findUnlistedChildren(Node parent) {
     if (unlistedByParent != null) {
       return unlistedByParent.findNodes(parent.id);
     }
@@ -332,7 +336,7 @@ public final class DocumentSnapshot extends StateView {
   }
 
   @Override
-  LongArrayList findUnlisted(long family) {
+  public LongArrayList findUnlisted(long family) {
     if (indexLookupCount < MAX_INDEX_LOOKUP_COUNT) {
       indexLookupCount++;
       return super.findUnlisted(family);
@@ -344,7 +348,7 @@ public final class DocumentSnapshot extends StateView {
   }
 
   @Override
-  LongArrayList findUnlistedRoots() {
+  public LongArrayList findUnlistedRoots() {
     if (unlistedByParent == null) {
       unlistedByParent =
           UnlistedIndex.groupByParent(nodes, findIndexed(RecordIndex.UNLISTED), parentFinder);
@@ -353,7 +357,7 @@ public final class DocumentSnapshot extends StateView {
   }
 
   @Override
-  NodeView createView(Node node) {
+  public NodeView createView(Node node) {
     return unlistedByParent == null || node.state.isVisible()
         ? super.createView(node)
         : NodeViews.createView(nodes, node, header.sites.unpack(parentFinder.findParentId(node)));

@@ -5,6 +5,7 @@ import keel.core.NodeStore;
 import keel.core.codec.NodeDecoder;
 import keel.core.state.EntryKind;
 import keel.core.state.Node;
+import keel.core.view.RecordIndex;
 
 /** Corrects what format 2 has derived differently from the same entries, and stored. */
 final class FormatTwoRepair {

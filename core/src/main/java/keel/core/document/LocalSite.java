@@ -2,6 +2,7 @@ package keel.core.document;
 
 import java.util.random.RandomGenerator;
 import keel.core.Edit;
+import keel.core.view.Header;
 
 /** Chooses the site under which a document makes its own edits. */
 public final class LocalSite {

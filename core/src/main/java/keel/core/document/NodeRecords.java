@@ -15,6 +15,8 @@ import keel.core.state.NodeBacking;
 import keel.core.state.NodeOutline;
 import keel.core.state.OverlayState;
 import keel.core.state.StateOverlay;
+import keel.core.view.Header;
+import keel.core.view.RecordIndex;
 import org.jspecify.annotations.Nullable;
 
 /**

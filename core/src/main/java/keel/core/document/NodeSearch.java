@@ -12,15 +12,15 @@ import keel.core.Id;
 import keel.core.NodeStore;
 import keel.core.NodeView;
 import keel.core.codec.NodeDecoder;
+import keel.core.conflict.RowCopies;
+import keel.core.paragraph.NodeText;
+import keel.core.paragraph.NodeViews;
 import keel.core.search.AnchorFilter;
 import keel.core.search.SearchText;
 import keel.core.search.TermFilter;
 import keel.core.state.EntryKind;
 import keel.core.state.Node;
 import keel.core.state.NodeSource;
-import keel.core.table.RowCopies;
-import keel.core.tree.NodeText;
-import keel.core.tree.NodeViews;
 import keel.core.tree.TextSlice;
 
 /**

@@ -26,7 +26,10 @@ public abstract class PendingEdit {
     return builder.getCreatedNodes();
   }
 
-  /** Returns what an undo of the edit needs, for an {@link keel.core.edit.UndoHistory.Store}. */
+  /**
+   * Returns what an undo of the edit needs, for an {@link
+   * keel.core.edit.context.UndoHistory.Store}.
+   */
   public final byte[] getInverses() {
     return inverses;
   }

@@ -6,6 +6,7 @@ import keel.core.MalformedDataException;
 import keel.core.codec.EditDecoder;
 import keel.core.composition.NodeDelta;
 import keel.core.composition.StepComposer;
+import keel.core.view.Header;
 
 /** Validates and composes the edits that a document receives one by one. Used by its thread. */
 final class RemoteEdits {

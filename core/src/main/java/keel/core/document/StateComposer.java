@@ -10,6 +10,7 @@ import keel.core.codec.CompositionEncoder;
 import keel.core.codec.EncodedComposition;
 import keel.core.composition.CounterRange;
 import keel.core.composition.NodeDelta;
+import keel.core.view.Header;
 
 /** Composes all edits of a state without reading them: the result inserts what its nodes hold. */
 final class StateComposer implements NodeStore.RecordVisitor {

@@ -5,6 +5,7 @@ import keel.core.NodeRecord;
 import keel.core.NodeStore;
 import keel.core.codec.NodeDecoder;
 import keel.core.tree.NodeHashes;
+import keel.core.view.Header;
 
 /**
  * Computes the tree hash of a checkpoint from its records. It reads all of them, memory area

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import keel.core.Id;
+import keel.core.paragraph.NodeText;
 import keel.core.state.Node;
 import keel.core.state.NodeSource;
 import keel.core.state.OrderKeys;
@@ -12,8 +13,9 @@ import keel.core.state.Run;
 import keel.core.state.SiteTable;
 import keel.core.tree.DeleteContext;
 import keel.core.tree.Joins;
-import keel.core.tree.NodeText;
 import keel.core.tree.TextSlice;
+import keel.core.view.CachingView;
+import keel.core.view.StateView;
 
 /**
  * Tells which characters and which nodes make up the text that a node shows, so that an editor can

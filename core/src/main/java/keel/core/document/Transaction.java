@@ -14,6 +14,7 @@ import keel.core.state.PackedIds;
 import keel.core.tree.NodeHashes;
 import keel.core.tree.TreeResolver;
 import keel.core.tree.TreeSummary;
+import keel.core.view.Header;
 import org.jspecify.annotations.Nullable;
 
 /**

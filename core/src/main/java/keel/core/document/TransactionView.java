@@ -2,6 +2,7 @@ package keel.core.document;
 
 import keel.core.NodeStore;
 import keel.core.state.NodeSource;
+import keel.core.view.StateView;
 
 /** Reads the visible manual in the middle of an edit, also on a fork. */
 final class TransactionView extends StateView {
@@ -13,12 +14,12 @@ final class TransactionView extends StateView {
   }
 
   @Override
-  NodeSource getNodes() {
+  public NodeSource getNodes() {
     return nodes;
   }
 
   @Override
-  void forEachIndexed(int mask, long family, NodeStore.IndexConsumer consumer) {
+  public void forEachIndexed(int mask, long family, NodeStore.IndexConsumer consumer) {
     throw new IllegalStateException("the record index cannot be read during an edit");
   }
 }

@@ -7,6 +7,7 @@ import java.util.function.LongPredicate;
 import keel.core.NodeStore;
 import keel.core.state.Node;
 import keel.core.state.NodeSource;
+import keel.core.view.RecordIndex;
 
 /**
  * The unlisted nodes of a snapshot, at 16 bytes each, by family or by parent. It serves a walk that

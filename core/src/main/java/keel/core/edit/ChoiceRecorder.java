@@ -10,15 +10,18 @@ import java.util.stream.Stream;
 import keel.core.Conflict;
 import keel.core.Id;
 import keel.core.NodeState;
+import keel.core.conflict.ChoiceConflicts;
+import keel.core.conflict.ConflictFinder;
+import keel.core.edit.context.EditContext;
+import keel.core.edit.tree.ValueOperations;
 import keel.core.state.ChoiceOutcome;
+import keel.core.state.Dismissals;
 import keel.core.state.Entry;
 import keel.core.state.Entry.Choice;
 import keel.core.state.EntryKind;
 import keel.core.state.Inverse;
 import keel.core.state.Node;
 import keel.core.state.PackedIds;
-import keel.core.tree.ChoiceConflicts;
-import keel.core.tree.ConflictFinder;
 
 /**
  * Writes a {@link Choice} for each conflict that an edit closes. That of a text conflict is a
@@ -129,7 +132,7 @@ final class ChoiceRecorder {
   private void insertChoice(Conflict conflict, ChoiceOutcome outcome) {
     Node node = edit.getNode(conflict.node());
     pruneChoices(node);
-    long fingerprint = ConflictFinder.getFingerprint(conflict);
+    long fingerprint = Dismissals.getFingerprint(conflict);
     setChoicePresent(node, new Choice(PackedIds.NONE, edit.timestamp, fingerprint, outcome), true);
   }
 

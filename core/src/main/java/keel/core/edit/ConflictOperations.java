@@ -8,12 +8,18 @@ import keel.core.Id;
 import keel.core.InvalidOperationException;
 import keel.core.Mark;
 import keel.core.Operation;
+import keel.core.conflict.ConflictFinder;
+import keel.core.edit.context.Arguments;
+import keel.core.edit.context.EditContext;
+import keel.core.edit.text.TextConflictResolver;
+import keel.core.edit.tree.MoveConflictResolver;
+import keel.core.edit.tree.ValueOperations;
+import keel.core.state.Dismissals;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.Inverse;
 import keel.core.state.Node;
 import keel.core.text.Words;
-import keel.core.tree.ConflictFinder;
 import org.jspecify.annotations.Nullable;
 
 /** Dismisses conflicts and chooses their sides. An undo reopens them. */
@@ -57,15 +63,13 @@ record ConflictOperations(
       edit.texts.openText(node); // Only this makes the dismissals of their conflicts obsolete.
     }
     List<Long> fingerprints =
-        ConflictFinder.findAll(edit.nodes, node).stream()
-            .map(ConflictFinder::getFingerprint)
-            .toList();
+        ConflictFinder.findAll(edit.nodes, node).stream().map(Dismissals::getFingerprint).toList();
     for (Entry.Dismissal dismissal : node.<Entry.Dismissal>getList(EntryKind.DISMISSAL)) {
       if (!fingerprints.contains(dismissal.fingerprint())) {
         edit.removeEntry(node.id, dismissal.id());
       }
     }
-    setDismissed(node, ConflictFinder.getFingerprint(conflict), true);
+    setDismissed(node, Dismissals.getFingerprint(conflict), true);
     choices.recordDismissal(node, conflict);
   }
 

@@ -10,9 +10,10 @@ import keel.core.Id;
 import keel.core.Mark;
 import keel.core.NodeView;
 import keel.core.Operation;
+import keel.core.conflict.RowCopies;
+import keel.core.edit.context.EditContext;
 import keel.core.state.Inverse;
 import keel.core.state.Node;
-import keel.core.table.RowCopies;
 import keel.core.table.VisibleCopies;
 import org.jspecify.annotations.Nullable;
 

@@ -12,22 +12,47 @@ import keel.core.NodeState;
 import keel.core.Operation;
 import keel.core.codec.InverseDecoder;
 import keel.core.codec.InverseEncoder;
+import keel.core.conflict.RowCopies;
+import keel.core.edit.context.Arguments;
+import keel.core.edit.context.BaseVersion;
+import keel.core.edit.context.BoundaryCopies;
+import keel.core.edit.context.EditContext;
+import keel.core.edit.context.TextCursor;
+import keel.core.edit.context.UndoHistory;
+import keel.core.edit.text.CursorOperations;
+import keel.core.edit.text.EditRevisions;
+import keel.core.edit.text.MarkOperations;
+import keel.core.edit.text.MarkSnapshot;
+import keel.core.edit.text.RevisionCache;
+import keel.core.edit.text.SideOperations;
+import keel.core.edit.text.TextConflictResolver;
+import keel.core.edit.text.TextOperations;
+import keel.core.edit.text.TextReverter;
+import keel.core.edit.text.UnseenMarks;
+import keel.core.edit.tree.DeleteOperations;
+import keel.core.edit.tree.InsertOperations;
+import keel.core.edit.tree.JoinOperations;
+import keel.core.edit.tree.KeepMarkers;
+import keel.core.edit.tree.MoveConflictResolver;
+import keel.core.edit.tree.MoveOperations;
+import keel.core.edit.tree.SplitOperations;
+import keel.core.edit.tree.TreeEntries;
+import keel.core.edit.tree.ValueOperations;
 import keel.core.history.Releases;
 import keel.core.ot.IndexedIntegrator;
+import keel.core.paragraph.NodeText;
+import keel.core.paragraph.NodeViews;
 import keel.core.state.Entry;
 import keel.core.state.Inverse;
 import keel.core.state.Node;
 import keel.core.state.NodeTable;
 import keel.core.state.PackedIds;
 import keel.core.state.VersionVector;
-import keel.core.table.EntryPinner;
-import keel.core.table.RestoredSpans;
-import keel.core.table.RowCopies;
-import keel.core.table.SpanDivider;
+import keel.core.table.command.EntryPinner;
+import keel.core.table.command.RestoredSpans;
+import keel.core.table.command.SpanDivider;
 import keel.core.text.Words;
 import keel.core.tree.Joins;
-import keel.core.tree.NodeText;
-import keel.core.tree.NodeViews;
 import keel.core.tree.TreeResolver;
 import keel.core.tree.TreeSummary;
 import org.jspecify.annotations.Nullable;
@@ -131,7 +156,7 @@ public final class EditBuilder {
             default -> null;
           };
       Operation operation =
-          baseVersion == null ? requested : baseVersion.transformOperation(requested, moves);
+          baseVersion == null ? requested : baseVersion.transformOperation(requested);
       for (Operation pin : pinner.listPins(operation)) {
         edit.runWithoutInverses(() -> applyOperation(author, pin));
       }
@@ -230,13 +255,13 @@ public final class EditBuilder {
   /** Completes the texts that were changed so far, after which the builder holds no node. */
   public void finishTexts() {
     sides.closeDeferredSides();
-    edit.texts.finish();
+    MarkSnapshot.finishTexts(edit);
     textReverter.reset();
   }
 
   public Edit finish(long wallClockMillis, String author) {
     conflicts.choices().finishDismissals();
-    edit.texts.finish();
+    MarkSnapshot.finishTexts(edit);
     return edit.finish(wallClockMillis, Arguments.checkText("author", author));
   }
 

@@ -5,12 +5,14 @@ import keel.core.Conflict;
 import keel.core.DocumentView;
 import keel.core.Id;
 import keel.core.Operation;
+import keel.core.conflict.RowCopies;
+import keel.core.edit.context.EditContext;
+import keel.core.edit.tree.ForeignContent;
 import keel.core.state.EntryKind;
 import keel.core.state.Inverse;
 import keel.core.state.Node;
-import keel.core.table.ImpliedChanges;
-import keel.core.table.RowCopies;
 import keel.core.table.VisibleCopies;
+import keel.core.table.command.ImpliedChanges;
 
 /** Finds the merged cell that an operation changes, without creating a view of any other node. */
 record MergedCells(EditContext edit, DocumentView view) {

@@ -16,13 +16,13 @@ import keel.core.Id;
 import keel.core.Mark;
 import keel.core.NodeState;
 import keel.core.Position;
+import keel.core.paragraph.NodeText;
+import keel.core.paragraph.NodeViews;
 import keel.core.state.EntryKind;
 import keel.core.state.Node;
 import keel.core.table.ColumnPins;
 import keel.core.text.Marks;
 import keel.core.text.Words;
-import keel.core.tree.NodeText;
-import keel.core.tree.NodeViews;
 import keel.core.tree.Placements;
 import org.jspecify.annotations.Nullable;
 

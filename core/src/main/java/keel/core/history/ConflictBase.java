@@ -11,6 +11,7 @@ import keel.core.Conflict;
 import keel.core.Edit;
 import keel.core.Id;
 import keel.core.codec.EditDecoder;
+import keel.core.paragraph.NodeText;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.KeyRange;
@@ -19,7 +20,6 @@ import keel.core.state.NodeSource;
 import keel.core.state.StepSink;
 import keel.core.text.Words;
 import keel.core.tree.Joins;
-import keel.core.tree.NodeText;
 import keel.core.tree.TextSlice;
 import org.jspecify.annotations.Nullable;
 

@@ -23,6 +23,7 @@ import keel.core.Id;
 import keel.core.NodeState;
 import keel.core.Version;
 import keel.core.codec.EditDecoder;
+import keel.core.paragraph.TextResolution;
 import keel.core.state.Boundaries;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
@@ -36,7 +37,6 @@ import keel.core.state.Text;
 import keel.core.text.Patch;
 import keel.core.tree.Joins;
 import keel.core.tree.Parts;
-import keel.core.tree.TextResolution;
 
 /**
  * Finds the nodes that the author of an edit meant to change: not the neighbours that only get a

@@ -2,6 +2,7 @@ package keel.core.history;
 
 import java.util.Arrays;
 import keel.core.NodeState;
+import keel.core.paragraph.NodeViews;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.KeyRange;
@@ -9,7 +10,6 @@ import keel.core.state.Node;
 import keel.core.state.NodeSource;
 import keel.core.state.OrderKeys;
 import keel.core.state.SiteTable;
-import keel.core.tree.NodeViews;
 
 /**
  * The undo of a split of format 1 keeps the boundary, moves the children in front of it, and

@@ -13,6 +13,8 @@ import keel.core.Id;
 import keel.core.NodeState;
 import keel.core.NodeStore;
 import keel.core.history.DeletedSubtree.SortKey;
+import keel.core.paragraph.NodeText;
+import keel.core.paragraph.NodeViews;
 import keel.core.search.SearchText;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
@@ -22,8 +24,6 @@ import keel.core.state.PackedIds;
 import keel.core.tree.ChildLists;
 import keel.core.tree.Deletions;
 import keel.core.tree.Joins;
-import keel.core.tree.NodeText;
-import keel.core.tree.NodeViews;
 import keel.core.tree.TextSlice;
 import org.jspecify.annotations.Nullable;
 

@@ -15,7 +15,11 @@ import keel.core.Id;
 import keel.core.Mark;
 import keel.core.Version;
 import keel.core.codec.EditDecoder;
+import keel.core.conflict.TextConflict;
+import keel.core.conflict.TextConflicts;
 import keel.core.history.NodeVersion.Change;
+import keel.core.paragraph.NodeText;
+import keel.core.paragraph.NodeViews;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.Node;
@@ -23,10 +27,6 @@ import keel.core.state.NodeSource;
 import keel.core.state.SiteTable;
 import keel.core.tree.Candidates;
 import keel.core.tree.Joins;
-import keel.core.tree.NodeText;
-import keel.core.tree.NodeViews;
-import keel.core.tree.TextConflict;
-import keel.core.tree.TextConflicts;
 import org.jspecify.annotations.Nullable;
 
 /** Rebuilds the versions of one node by a {@link NodeReplay}. Used by one thread at a time. */

@@ -9,11 +9,11 @@ import keel.core.Id;
 import keel.core.NodeView;
 import keel.core.Operation;
 import keel.core.Position;
+import keel.core.paragraph.NodeViews;
 import keel.core.state.Entry;
 import keel.core.state.Node;
 import keel.core.state.NodeSource;
 import keel.core.table.ColumnPins;
-import keel.core.tree.NodeViews;
 import keel.core.tree.Placements;
 import org.jspecify.annotations.Nullable;
 

@@ -181,6 +181,15 @@ public abstract class NodeSource {
     return node.placement.family() == PackedIds.NONE ? null : getOwner(node.placement);
   }
 
+  public boolean isAncestorOrSelf(Node node, Node descendant) {
+    for (Node ancestor = descendant; ancestor != null; ancestor = getParent(ancestor)) {
+      if (ancestor.id == node.id) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Returns the node that is the parent under {@code placement}. */
   public final Node getOwner(Entry.Placement placement) {
     return getOwner(getNode(placement.family()), placement.key());

@@ -70,7 +70,7 @@ public final class CalsAttributes {
   }
 
   /** Returns {@code source} without the attributes of the layout. */
-  static Map<String, String> copyAttributes(Map<String, String> source) {
+  public static Map<String, String> copyAttributes(Map<String, String> source) {
     Map<String, String> attributes = new TreeMap<>(source);
     attributes
         .keySet()

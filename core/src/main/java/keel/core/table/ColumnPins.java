@@ -17,12 +17,12 @@ public final class ColumnPins {
   /** Returns whether {@code name} is a pin of a node that had and has the given attributes. */
   public static boolean isPin(String name, Set<String> oldNames, Set<String> newNames) {
     if (name.equals(SpanIds.SPAN)
-        || name.equals(UncoveredSlots.CHANGED_SPAN)
+        || name.equals(TableAttributes.CHANGED_SPAN)
         || name.startsWith(TableAttributes.ORIGINAL)
         || name.startsWith(SpanRows.SPANNED_BY)
         || name.startsWith(SpanRows.COPY_PIN)
-        || name.startsWith(FormatTwoResize.DELETED_ROW)
-        || name.startsWith(RestoredSpans.ENDS_BEFORE)
+        || name.startsWith(TableAttributes.DELETED_ROW)
+        || name.startsWith(TableAttributes.ENDS_BEFORE)
         || name.equals(SpanRows.MOVED)) {
       return true;
     }

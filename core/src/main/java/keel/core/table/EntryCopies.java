@@ -25,18 +25,18 @@ import org.jspecify.annotations.Nullable;
  * The copies that replace a merged entry whose first row or column is deleted. Concurrent deleters
  * each make one. A copy that nobody has changed is redundant beside any other copy of that content.
  */
-record EntryCopies(TableNodes nodes, NodeView table) {
+public record EntryCopies(TableNodes nodes, NodeView table) {
   /** On a copy: the hash of the content with which it was created. */
-  static final String COPY_HASH = TableAttributes.PREFIX + "copy-hash";
+  public static final String COPY_HASH = TableAttributes.PREFIX + "copy-hash";
 
   /** On a copy: its size has been set, so it is shown rather than an equal copy. */
-  static final String RESIZED = TableAttributes.PREFIX + "copy-resized";
+  public static final String RESIZED = TableAttributes.PREFIX + "copy-resized";
 
-  EntryCopies(DocumentView document, NodeView table) {
+  public EntryCopies(DocumentView document, NodeView table) {
     this(new TableNodes.OfDocument(document), table);
   }
 
-  List<NodeView> readChildren(NodeView parent) {
+  public List<NodeView> readChildren(NodeView parent) {
     List<Id> ids =
         parent.state().isVisible()
             ? nodes.getChildren(parent.id())
@@ -49,7 +49,7 @@ record EntryCopies(TableNodes nodes, NodeView table) {
    * copy} in {@code row}. A deleter who had inserted rows into the span has put that into the first
    * of those.
    */
-  boolean isCoveredFromAbove(NodeView copy, NodeView row, Stream<NodeView> rowsAbove) {
+  public boolean isCoveredFromAbove(NodeView copy, NodeView row, Stream<NodeView> rowsAbove) {
     String insertedIn = SpanRows.INSERTED_IN + SpanIds.getSpanId(copy);
     return SpanRows.isNamedByRow(copy, row)
         && rowsAbove
@@ -75,7 +75,7 @@ record EntryCopies(TableNodes nodes, NodeView table) {
     return attributes;
   }
 
-  NodeContent createCopy(NodeView entry, Map<String, String> layout) {
+  public NodeContent createCopy(NodeView entry, Map<String, String> layout) {
     Map<String, String> attributes = new TreeMap<>(layout);
     attributes.put(TableAttributes.COPY_OF, entry.id().toString());
     attributes.put(SpanIds.SPAN, SpanIds.getSpanId(entry));
@@ -83,7 +83,7 @@ record EntryCopies(TableNodes nodes, NodeView table) {
     return readContent(entry, attributes);
   }
 
-  static boolean isCopy(NodeView entry) {
+  public static boolean isCopy(NodeView entry) {
     return entry.attributes().containsKey(TableAttributes.COPY_OF);
   }
 
@@ -92,12 +92,12 @@ record EntryCopies(TableNodes nodes, NodeView table) {
     return isCopy(entry) && !entry.attributes().containsKey(COPY_HASH);
   }
 
-  static String getSourceId(NodeView copy) {
+  public static String getSourceId(NodeView copy) {
     return copy.attributes().getOrDefault(TableAttributes.COPY_OF, "");
   }
 
   /** Returns those of the {@code entries} of one row that the grid omits. */
-  List<NodeView> listRedundantCopies(List<NodeView> entries) {
+  public List<NodeView> listRedundantCopies(List<NodeView> entries) {
     List<NodeView> copies = entries.stream().filter(EntryCopies::isCopy).toList();
     List<NodeView> redundant = new ArrayList<>(0);
     copies.forEach(copy -> addRedundantBesideSource(copy, entries, redundant));
@@ -126,7 +126,7 @@ record EntryCopies(TableNodes nodes, NodeView table) {
   /**
    * Returns the copies of the span of {@code copy}, the shown ones first, if their contents differ.
    */
-  List<NodeView> listCompetingCopies(NodeView copy, List<NodeView> entries) {
+  public List<NodeView> listCompetingCopies(NodeView copy, List<NodeView> entries) {
     List<NodeView> copies =
         entries.stream()
             .filter(
@@ -179,7 +179,7 @@ record EntryCopies(TableNodes nodes, NodeView table) {
    * Returns a direct or indirect source of {@code copy} that has changed since it was copied, and
    * differs from it; or null.
    */
-  @Nullable NodeView findChangedSource(NodeView copy) {
+  public @Nullable NodeView findChangedSource(NodeView copy) {
     NodeView successor = copy;
     try {
       for (NodeView source : listSources(copy)) {
@@ -196,7 +196,7 @@ record EntryCopies(TableNodes nodes, NodeView table) {
   }
 
   /** Returns the direct and indirect sources of {@code copy}, the nearest first. */
-  List<NodeView> listSources(NodeView copy) {
+  public List<NodeView> listSources(NodeView copy) {
     List<NodeView> sources = new ArrayList<>();
     Set<Id> visitedIds = new HashSet<>();
     try {
@@ -218,7 +218,7 @@ record EntryCopies(TableNodes nodes, NodeView table) {
   /**
    * Returns {@code content} without its XML ids, which a copy beside its source must not repeat.
    */
-  static NodeContent removeXmlIds(NodeContent content) {
+  public static NodeContent removeXmlIds(NodeContent content) {
     return new NodeContent(
         content.type(),
         content.label(),
@@ -238,7 +238,7 @@ record EntryCopies(TableNodes nodes, NodeView table) {
     return result;
   }
 
-  boolean isInDeletedColumn(NodeView copy) {
+  public boolean isInDeletedColumn(NodeView copy) {
     return table
         .attributes()
         .containsKey(TableAttributes.DELETED + copy.attributes().get(TableAttributes.COLUMN));
@@ -267,7 +267,7 @@ record EntryCopies(TableNodes nodes, NodeView table) {
     return hash != null ? hash : hashContent(copy);
   }
 
-  String hashContent(NodeView entry) {
+  public String hashContent(NodeView entry) {
     String description =
         describeContent(
             removeXmlIds(readContent(entry, CalsAttributes.copyAttributes(entry.attributes()))));

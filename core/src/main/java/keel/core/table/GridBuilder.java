@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * Orders the columns and lays the entries out. Every entry gets the slot in its own column first; a
  * span then grows over free slots only, so no merge can hide or displace a value.
  */
-final class GridBuilder {
+public final class GridBuilder {
   private static final Comparator<Grid.Column> COLUMN_ORDER =
       Comparator.comparing(Grid.Column::position).thenComparing(Grid.Column::id);
 
@@ -25,14 +25,14 @@ final class GridBuilder {
   private static final int MAX_UNUSED_COLUMN_NUMBER = 100;
 
   /** The deleted columns that {@link #build} has omitted. */
-  final List<Grid.Column> hiddenColumns = new ArrayList<>();
+  public final List<Grid.Column> hiddenColumns = new ArrayList<>();
 
   private final TableSource source;
   private final List<Grid.Column> columns = new ArrayList<>();
   private final Map<String, Integer> indexes = new HashMap<>();
 
   /** For each column, shown or not, the index of the last shown column up to it. */
-  final Map<String, Integer> endIndexes = new HashMap<>();
+  public final Map<String, Integer> endIndexes = new HashMap<>();
 
   /** By column id, the parsed {@link SpanIds#SPANS}. */
   private final Map<String, Set<String>> spanIds = new HashMap<>();
@@ -40,11 +40,11 @@ final class GridBuilder {
   /** For each row, the entries by the index of their first column. */
   private final List<Map<Integer, List<SourceEntry>>> anchors = new ArrayList<>();
 
-  GridBuilder(TableSource source) {
+  public GridBuilder(TableSource source) {
     this.source = source;
   }
 
-  Grid build() {
+  public Grid build() {
     orderColumns();
     for (SourceRow row : source.rows) {
       Map<Integer, List<SourceEntry>> entries = new HashMap<>();
@@ -169,7 +169,7 @@ final class GridBuilder {
    * A list that was written for another last column still applies if it has narrowed the cell
    * further, or if both have widened it and the list has done so further.
    */
-  Set<String> findNamedColumns(SourceEntry entry) {
+  public Set<String> findNamedColumns(SourceEntry entry) {
     Set<String> named = entry.getNamedColumns();
     if (!named.isEmpty() || !entry.hasColumnSpan()) {
       return named;

@@ -12,20 +12,20 @@ import org.jspecify.annotations.Nullable;
  * The attributes that name the rows and columns of a merged cell. A count or a range would cover
  * other rows and columns after a concurrent insert, move or deletion.
  */
-final class SpanIds {
+public final class SpanIds {
   /** On an entry: the id of its span, which its copies share; see {@link SpanRows}. */
-  static final String SPAN = TableAttributes.PREFIX + "span";
+  public static final String SPAN = TableAttributes.PREFIX + "span";
 
   /**
    * On an entry, followed by a column id: the ids of its columns. It applies while {@link
    * TableAttributes#LAST_COLUMN}, which only commands of formats 1 and 2 change, is that column.
    */
-  static final String COLUMNS = TableAttributes.PREFIX + "columns-";
+  public static final String COLUMNS = TableAttributes.PREFIX + "columns-";
 
   /**
    * On the table, followed by a column id: the spans that covered it when it was inserted or moved.
    */
-  static final String SPANS = TableAttributes.PREFIX + "spans-";
+  public static final String SPANS = TableAttributes.PREFIX + "spans-";
 
   /**
    * On the row of a copy of format 2, followed by the id of its source: the copy's {@link
@@ -37,7 +37,7 @@ final class SpanIds {
    * On an entry, followed by a column id: a resize has removed that column, although its {@link
    * #SPANS} or a source of the entry has it in the span.
    */
-  static final String EXCLUDED = TableAttributes.PREFIX + "excluded-";
+  public static final String EXCLUDED = TableAttributes.PREFIX + "excluded-";
 
   private SpanIds() {}
 
@@ -45,7 +45,7 @@ final class SpanIds {
    * Returns whether {@code column} was inserted or moved into the span of {@code entry}, and not
    * removed since.
    */
-  static boolean isNamedByColumn(NodeView entry, NodeView table, String column) {
+  public static boolean isNamedByColumn(NodeView entry, NodeView table, String column) {
     return !entry.attributes().containsKey(EXCLUDED + column)
         && parseIds(table.attributes().get(SPANS + column)).contains(getSpanId(entry));
   }
@@ -54,32 +54,32 @@ final class SpanIds {
    * Returns the attribute of a row whose copy of {@code entry} was extended to {@code column}. It
    * outlasts a concurrent undo that deletes the copy.
    */
-  static String formatWidenedName(NodeView entry, String column) {
+  public static String formatWidenedName(NodeView entry, String column) {
     return TableAttributes.PREFIX + "copy-widened-" + getSpanId(entry) + "-" + column;
   }
 
-  static boolean hasSpanId(NodeView entry) {
+  public static boolean hasSpanId(NodeView entry) {
     return entry.attributes().containsKey(SPAN);
   }
 
   /** Returns the id that the span of {@code entry} has, or gets when it is pinned. */
-  static String getSpanId(NodeView entry) {
+  public static String getSpanId(NodeView entry) {
     return entry.attributes().getOrDefault(SPAN, entry.id().toString());
   }
 
   /** Returns the ids that rows and columns may have for {@code entry}, its own first. */
-  static List<String> listSpanIds(NodeView entry) {
+  public static List<String> listSpanIds(NodeView entry) {
     return EntryCopies.isFormatTwoCopy(entry)
         ? List.of(getSpanId(entry), EntryCopies.getSourceId(entry))
         : List.of(getSpanId(entry));
   }
 
-  static Set<String> parseIds(@Nullable String value) {
+  public static Set<String> parseIds(@Nullable String value) {
     return value == null ? Set.of() : new HashSet<>(List.of(value.split(" ", -1)));
   }
 
   /** Sorts {@code ids}, so that two peers write one set as the same value. */
-  static String formatIds(Collection<String> ids) {
+  public static String formatIds(Collection<String> ids) {
     return String.join(" ", new TreeSet<>(ids));
   }
 }

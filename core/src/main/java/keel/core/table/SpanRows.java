@@ -19,23 +19,23 @@ import org.jspecify.annotations.Nullable;
  * instead. Commands of formats 1 and 2, and their reverts, change only {@code morerows}. A pin
  * therefore names the count for which it was written, and another count is merged with it.
  */
-final class SpanRows {
+public final class SpanRows {
   /** The most consecutive rows without a pin that are covered because a pinned row follows. */
-  static final int MAX_GAP_LENGTH = 64;
+  public static final int MAX_GAP_LENGTH = 64;
 
   /** On a row, followed by a span id: it was inserted into that span, and is not counted. */
-  static final String INSERTED_IN = TableAttributes.PREFIX + "inserted-in-";
+  public static final String INSERTED_IN = TableAttributes.PREFIX + "inserted-in-";
 
   /**
    * Marks a row that was inserted beside a pinned row or after a column deletion, but into no span.
    */
-  static final String INSERTED_IN_NONE = INSERTED_IN + "none";
+  public static final String INSERTED_IN_NONE = INSERTED_IN + "none";
 
   /** Followed by a {@link PinKey}: the pin of an entry and of the rows that it covered. */
   static final String SPANNED_BY = TableAttributes.PREFIX + "spanned-by-";
 
   /** The pin of a moved row, whose other pins say nothing about its new neighbours. */
-  static final String MOVED = TableAttributes.PREFIX + "moved";
+  public static final String MOVED = TableAttributes.PREFIX + "moved";
 
   /** On a row, followed by a {@link PinKey}: "true" or "false", which overrides its pin. */
   private static final String MERGED = TableAttributes.PREFIX + "merged-";
@@ -60,7 +60,7 @@ final class SpanRows {
   private final List<String> spanIds;
   private final PinKey currentKey;
 
-  SpanRows(List<SourceRow> rows, NodeView entry, int rowIndex) {
+  public SpanRows(List<SourceRow> rows, NodeView entry, int rowIndex) {
     this.rows = rows;
     this.entry = entry;
     this.rowIndex = rowIndex;
@@ -69,37 +69,37 @@ final class SpanRows {
   }
 
   /** Returns the attribute that {@code entry} and its rows have once those are pinned. */
-  static String getPinName(NodeView entry) {
+  public static String getPinName(NodeView entry) {
     return getCurrentKey(entry).formatName(SPANNED_BY);
   }
 
   /** Returns whether the rows of {@code entry} are pinned for its current {@code morerows}. */
-  static boolean hasPinnedRows(NodeView entry) {
+  public static boolean hasPinnedRows(NodeView entry) {
     return SpanIds.hasSpanId(entry) && entry.attributes().containsKey(getPinName(entry));
   }
 
-  static boolean namesAnySpan(NodeView row) {
+  public static boolean namesAnySpan(NodeView row) {
     return Stream.of(MERGED, SPANNED_BY, INSERTED_IN).anyMatch(prefix -> hasPrefix(row, prefix));
   }
 
   /** Returns a test for the attribute names by which a row names the span {@code spanId}. */
-  static Predicate<String> createNameFilter(String spanId) {
+  public static Predicate<String> createNameFilter(String spanId) {
     String pinInfix = "-" + spanId + "-";
     String insertedIn = INSERTED_IN + spanId;
     return name -> name.contains(pinInfix) || name.equals(insertedIn);
   }
 
-  static boolean hasPins(SourceRow row) {
+  public static boolean hasPins(SourceRow row) {
     return namesAnySpan(row.node())
         || row.entries().stream().anyMatch(entry -> hasPinnedRows(entry.node()));
   }
 
-  static boolean hasPrefix(NodeView row, String prefix) {
+  public static boolean hasPrefix(NodeView row, String prefix) {
     return row.attributes().keySet().stream().anyMatch(name -> name.startsWith(prefix));
   }
 
   /** Returns the number of rows that the entry covers after its own. */
-  int countRows() {
+  public int countRows() {
     PinKey key = findPinKey();
     int baseEnd = findBaseEnd(key);
     int end = rowIndex + 1;
@@ -115,11 +115,11 @@ final class SpanRows {
   }
 
   /** Returns whether the attributes of the row at {@code index} assign it to the span. */
-  boolean isNamedByRow(int index) {
+  public boolean isNamedByRow(int index) {
     return isNamedByRow(entry, rows.get(index).node());
   }
 
-  static boolean isNamedByRow(NodeView entry, NodeView row) {
+  public static boolean isNamedByRow(NodeView entry, NodeView row) {
     PinKey key = getCurrentKey(entry);
     String merged = row.attributes().get(key.formatName(MERGED));
     return merged == null
@@ -129,7 +129,7 @@ final class SpanRows {
   }
 
   /** Returns the pins of the covered rows. That of the entry is last, and puts them into effect. */
-  List<Operation> listPins() {
+  public List<Operation> listPins() {
     if (hasPinnedRows(entry)) {
       return List.of();
     }
@@ -151,12 +151,12 @@ final class SpanRows {
   }
 
   /** Returns the operations that give the entry {@code rowSpan}, after {@link #listPins}. */
-  List<Operation> setRowSpan(int rowSpan) {
+  public List<Operation> setRowSpan(int rowSpan) {
     return markRows(currentKey, rowSpan);
   }
 
   /** Returns the operations that make {@code moreRows} count the current rows. */
-  List<Operation> translateMoreRows(int moreRows) {
+  public List<Operation> translateMoreRows(int moreRows) {
     PinKey key = new PinKey(currentKey.spanId, moreRows);
     List<Operation> operations = markRows(key, moreRows + 1);
     operations.add(new Operation.SetAttribute(entry.id(), key.formatName(SPANNED_BY), "true"));

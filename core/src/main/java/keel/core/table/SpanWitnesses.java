@@ -38,11 +38,19 @@ public final class SpanWitnesses {
    * Adds what the deletion of the row or column {@code id} needs, which is not the first of {@code
    * cell}.
    */
-  static void addRemoval(Grid.Cell cell, String id, List<Operation> pins, List<Operation> changes) {
+  public static void addRemoval(
+      Grid.Cell cell, String id, List<Operation> pins, List<Operation> changes) {
     for (NodeView entry : cell.entries()) {
       pins.add(new Operation.SetAttribute(entry.id(), COVERS + id, "true"));
-      pins.addAll(UncoveredSlots.listPins(entry));
+      pins.addAll(listChangedSpanPins(entry));
       changes.add(new Operation.SetAttribute(entry.id(), COVERS + id, null));
     }
+  }
+
+  /** Returns the pins for a command that changes the rows or columns of {@code entry}. */
+  public static List<Operation> listChangedSpanPins(NodeView entry) {
+    return entry.attributes().containsKey(TableAttributes.CHANGED_SPAN)
+        ? List.of()
+        : List.of(new Operation.SetAttribute(entry.id(), TableAttributes.CHANGED_SPAN, "true"));
   }
 }

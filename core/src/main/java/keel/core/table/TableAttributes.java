@@ -13,28 +13,43 @@ import org.jspecify.annotations.Nullable;
  * <p>An original column's id is its number, from 1, and so is its default position. A table
  * therefore needs no preparation for its first column edit, and peers have nothing to agree on.
  */
-final class TableAttributes {
-  static final String PREFIX = "keel-";
+public final class TableAttributes {
+  public static final String PREFIX = "keel-";
 
   /** On an entry: the id of its first column. */
-  static final String COLUMN = PREFIX + "column";
+  public static final String COLUMN = PREFIX + "column";
 
   /** On an entry with {@link #COLUMN}: the id of its last column, if it spans several. */
-  static final String LAST_COLUMN = PREFIX + "last-column";
+  public static final String LAST_COLUMN = PREFIX + "last-column";
 
   /** On the table, followed by a column id: a decimal number that orders the column. */
-  static final String POSITION = PREFIX + "position-";
+  public static final String POSITION = PREFIX + "position-";
 
   /** On the table, followed by a column id: present if the column is deleted. */
-  static final String DELETED = PREFIX + "deleted-";
+  public static final String DELETED = PREFIX + "deleted-";
 
   /** On an entry: the id of the merged entry that it replaces in its remaining rows or columns. */
-  static final String COPY_OF = PREFIX + "copy-of";
+  public static final String COPY_OF = PREFIX + "copy-of";
 
   /** On the table, followed by a number: the pin of an original column that no entry names. */
-  static final String ORIGINAL = PREFIX + "original-";
+  public static final String ORIGINAL = PREFIX + "original-";
 
-  static final String MORE_ROWS = "morerows";
+  /**
+   * The pin of a merged entry whose rows or columns a command has changed. Only these and copies
+   * are checked.
+   */
+  public static final String CHANGED_SPAN = PREFIX + "changed-span";
+
+  /** The pin of an entry, followed by the id of a row that a command has deleted from its span. */
+  public static final String DELETED_ROW = PREFIX + "removed-row-";
+
+  /**
+   * The pin of an entry, followed by the id of a row that had interrupted its span before a
+   * deletion.
+   */
+  public static final String ENDS_BEFORE = PREFIX + "ends-before-";
+
+  public static final String MORE_ROWS = "morerows";
 
   /** Bounds the grid that one attribute value can ask for. */
   static final int MAX_COLUMN_NUMBER = 9999;
@@ -50,7 +65,7 @@ final class TableAttributes {
   private TableAttributes() {}
 
   /** Returns a number up to {@link #MAX_COLUMN_NUMBER}, or 0 for any other {@code value}. */
-  static int parseNumber(@Nullable String value) {
+  public static int parseNumber(@Nullable String value) {
     return value != null && NUMBER.matcher(PinnedUnicode.stripWhiteSpace(value)).matches()
         ? Integer.parseInt(PinnedUnicode.stripWhiteSpace(value))
         : 0;
@@ -61,7 +76,7 @@ final class TableAttributes {
   }
 
   /** Returns the id of a column that is inserted at {@code position}, which has random digits. */
-  static String createColumnId(BigDecimal position) {
+  public static String createColumnId(BigDecimal position) {
     return "n" + position.toPlainString().replace('-', 'm').replace('.', 'p');
   }
 
@@ -79,7 +94,7 @@ final class TableAttributes {
     return COLUMN_ID.matcher(value).matches();
   }
 
-  static @Nullable String getColumnId(NodeView entry, String attribute) {
+  public static @Nullable String getColumnId(NodeView entry, String attribute) {
     String value = entry.attributes().get(attribute);
     return value != null && isColumnId(value) ? value : null;
   }

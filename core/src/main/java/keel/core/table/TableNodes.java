@@ -7,7 +7,7 @@ import keel.core.MergeRules;
 import keel.core.NodeView;
 
 /** The methods of {@link DocumentView} that a table is read with. */
-interface TableNodes {
+public interface TableNodes {
   NodeView getNode(Id id);
 
   List<Id> getChildren(Id id);

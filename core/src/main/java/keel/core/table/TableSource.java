@@ -22,13 +22,13 @@ import org.jspecify.annotations.Nullable;
  * names that id itself; any other is placed among the original columns by the CALS rules. A pinned
  * entry's span displaces no other entry, so a span that a command creates cannot shift a value.
  */
-final class TableSource {
+public final class TableSource {
   /**
    * An entry and the ids of its first and last column.
    *
    * @param copyColumns the value of {@link SpanIds#COPY_COLUMNS} for it
    */
-  record SourceEntry(
+  public record SourceEntry(
       NodeView node,
       String column,
       String lastColumn,
@@ -36,16 +36,16 @@ final class TableSource {
       boolean isPinned,
       boolean isEmpty,
       @Nullable String copyColumns) {
-    boolean hasSpan() {
+    public boolean hasSpan() {
       return moreRows > 0 || hasColumnSpan();
     }
 
-    boolean hasColumnSpan() {
+    public boolean hasColumnSpan() {
       return !lastColumn.equals(column) || getNamedColumns().size() > 1;
     }
 
     /** Returns no ids if the entry covers all up to {@link #lastColumn}. */
-    Set<String> getNamedColumns() {
+    public Set<String> getNamedColumns() {
       return SpanIds.parseIds(
           node.attributes().getOrDefault(SpanIds.COLUMNS + lastColumn, copyColumns));
     }
@@ -53,7 +53,7 @@ final class TableSource {
     /**
      * Returns the named columns, or else the first, the last and the original ones between them.
      */
-    Set<String> listColumns() {
+    public Set<String> listColumns() {
       Set<String> ids = new HashSet<>(getNamedColumns());
       if (ids.isEmpty()) {
         ids.addAll(List.of(column, lastColumn));
@@ -66,7 +66,7 @@ final class TableSource {
       return ids;
     }
 
-    List<Operation> setColumns(Collection<String> ids) {
+    public List<Operation> setColumns(Collection<String> ids) {
       String value = SpanIds.formatIds(ids);
       Operation own = new Operation.SetAttribute(node.id(), SpanIds.COLUMNS + lastColumn, value);
       String name = SpanIds.COPY_COLUMNS + EntryCopies.getSourceId(node);
@@ -77,16 +77,16 @@ final class TableSource {
     }
   }
 
-  record SourceRow(NodeView node, NodeView group, List<SourceEntry> entries) {}
+  public record SourceRow(NodeView node, NodeView group, List<SourceEntry> entries) {}
 
-  static final Set<String> GROUP_TYPES = Set.of("thead", "tbody", "tfoot");
+  public static final Set<String> GROUP_TYPES = Set.of("thead", "tbody", "tfoot");
 
   /** The DITA attributes with which an entry shows the content of another. */
   private static final List<String> CONTENT_REFERENCES = List.of("conref", "conkeyref");
 
-  final NodeView table;
-  final EntryCopies copies;
-  final List<SourceRow> rows = new ArrayList<>();
+  public final NodeView table;
+  public final EntryCopies copies;
+  public final List<SourceRow> rows = new ArrayList<>();
 
   /** By column number. */
   private final Map<Integer, NodeView> colspecs = new HashMap<>();
@@ -101,11 +101,11 @@ final class TableSource {
   private int originalColumnCount;
   private int readRowCount;
 
-  TableSource(DocumentView document, Id id) {
+  public TableSource(DocumentView document, Id id) {
     this(new TableNodes.OfDocument(document), id);
   }
 
-  TableSource(TableNodes document, Id id) {
+  public TableSource(TableNodes document, Id id) {
     this.document = document;
     table = document.getNode(id);
     copies = new EntryCopies(document, table);
@@ -154,7 +154,7 @@ final class TableSource {
   }
 
   /** Returns the parent for the first row: the {@code tbody} if there is one. */
-  Id getDefaultGroup() {
+  public Id getDefaultGroup() {
     return readChildren(table).stream()
         .filter(node -> node.type().equals("tbody"))
         .findFirst()
@@ -162,7 +162,7 @@ final class TableSource {
         .id();
   }
 
-  Position getPositionBefore(NodeView row) {
+  public Position getPositionBefore(NodeView row) {
     List<Id> siblings = document.getChildren(Objects.requireNonNull(row.parent()));
     int index = siblings.indexOf(row.id());
     return index == 0 ? Position.FIRST : new Position.After(siblings.get(index - 1));
@@ -288,25 +288,25 @@ final class TableSource {
   }
 
   /** Returns {@code id}, or its parent if it is a row group. */
-  static NodeView findTable(DocumentView document, Id id) {
+  public static NodeView findTable(DocumentView document, Id id) {
     NodeView node = document.getNode(id);
     Id parent = node.parent();
     return parent != null && GROUP_TYPES.contains(node.type()) ? document.getNode(parent) : node;
   }
 
-  static boolean isEntry(String type) {
+  public static boolean isEntry(String type) {
     return type.equals("entry") || type.equals("entrytbl");
   }
 
   /** Returns 0 if the rows name the span of {@code entry} instead. */
-  static int getMoreRows(NodeView entry) {
+  public static int getMoreRows(NodeView entry) {
     return SpanRows.hasPinnedRows(entry)
         ? 0
         : TableAttributes.parseNumber(entry.attributes().get(TableAttributes.MORE_ROWS));
   }
 
   /** Returns the number of an original column, or 0 for an inserted one. */
-  static int getNumber(String column) {
+  public static int getNumber(String column) {
     return column.startsWith("n") ? 0 : Integer.parseInt(column);
   }
 

@@ -1,2 +1,2 @@
-/** Tables whose columns have identities: a read model and edit planners, on the public API. */
+/** The read model of tables whose columns have identities. */
 package keel.core.table;

@@ -20,16 +20,16 @@ import keel.core.state.Text;
 import keel.core.table.SpanWitnesses;
 
 /** Some or all of the delete markers that apply to {@code node}; see {@link Deletions}. */
-record Deletion(Node node, List<Entry.DeleteMarker> markers) {
-  static Deletion of(Node node) {
+public record Deletion(Node node, List<Entry.DeleteMarker> markers) {
+  public static Deletion of(Node node) {
     return new Deletion(node, node.getDeleteMarkers());
   }
 
-  Deletion selectMarkers(Predicate<Entry.DeleteMarker> filter) {
+  public Deletion selectMarkers(Predicate<Entry.DeleteMarker> filter) {
     return new Deletion(node, markers.stream().filter(filter).toList());
   }
 
-  boolean hasMarker(long markerId) {
+  public boolean hasMarker(long markerId) {
     return markers.stream().anyMatch(marker -> marker.id() == markerId);
   }
 
@@ -48,7 +48,7 @@ record Deletion(Node node, List<Entry.DeleteMarker> markers) {
   }
 
   /** Returns whether the context of some marker contains {@code id}. */
-  boolean covers(long id) {
+  public boolean covers(long id) {
     for (int index = 0; index < markers.size(); index++) {
       if (markers.get(index).covers(id)) {
         return true;
@@ -72,7 +72,7 @@ record Deletion(Node node, List<Entry.DeleteMarker> markers) {
   }
 
   /** Returns the ids of the content of {@code deleted} and {@code text} that no deleter saw. */
-  LongArrayList findLateEdits(Node deleted, Text text) {
+  public LongArrayList findLateEdits(Node deleted, Text text) {
     LongArrayList ids = new LongArrayList();
     for (Entry entry : deleted.getEntries()) {
       if (!covers(entry.id()) && isNewContent(deleted, entry)) {
@@ -84,7 +84,7 @@ record Deletion(Node node, List<Entry.DeleteMarker> markers) {
   }
 
   /** Adds to {@code ids} the {@link Run#forEachId ids} in {@code text} that no deleter saw. */
-  void addLateText(Text text, LongArrayList ids) {
+  public void addLateText(Text text, LongArrayList ids) {
     if (!text.isInitial()) {
       for (Run run : text.getRuns()) {
         run.forEachId(
@@ -100,7 +100,7 @@ record Deletion(Node node, List<Entry.DeleteMarker> markers) {
   /**
    * Removes from {@code ids} the copies in {@code text} of characters that the deleters still saw.
    */
-  void excludeUndoneRemovals(Node family, Text text, LongArrayList ids) {
+  public void excludeUndoneRemovals(Node family, Text text, LongArrayList ids) {
     for (Run run : text.getRuns()) {
       if (run.isRestored() && !ids.isEmpty()) {
         List<Entry.Tombstone> tombstones =
@@ -138,12 +138,12 @@ record Deletion(Node node, List<Entry.DeleteMarker> markers) {
   }
 
   /** Returns whether no deleter saw {@code deleted}, nor the node from which it was split. */
-  boolean isInsertedLate(Node deleted) {
+  public boolean isInsertedLate(Node deleted) {
     return !covers(deleted.id)
         && !(deleted.isPart() && covers(deleted.getFamily(deleted.getSplitKind())));
   }
 
-  List<Conflict.Side> createSides(SiteTable sites) {
+  public List<Conflict.Side> createSides(SiteTable sites) {
     List<Conflict.Side> sides = new ArrayList<>();
     for (Entry marker : markers) {
       sides.add(

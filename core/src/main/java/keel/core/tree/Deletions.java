@@ -28,7 +28,7 @@ public final class Deletions {
   private Deletions() {}
 
   /** Returns the deletions that reach {@code node}, outermost first. */
-  static Deletion[] findReaching(NodeSource nodes, @Nullable Node node) {
+  public static Deletion[] findReaching(NodeSource nodes, @Nullable Node node) {
     int pathLength = 0;
     int depth = 0;
     for (Node ancestor = node; ancestor != null; ancestor = nodes.getParent(ancestor)) {

@@ -12,7 +12,7 @@ public final class DocumentOrder {
   private DocumentOrder() {}
 
   /** Returns whether {@code first} starts before {@code second}. */
-  static boolean isBefore(NodeSource nodes, Node first, Node second) {
+  public static boolean isBefore(NodeSource nodes, Node first, Node second) {
     List<Node> firstPath = listPath(nodes, first);
     List<Node> secondPath = listPath(nodes, second);
     for (int depth = 0; depth < Math.min(firstPath.size(), secondPath.size()); depth++) {
@@ -29,7 +29,7 @@ public final class DocumentOrder {
    * Returns the innermost of {@code node} and its ancestors whose parent is a member of {@code
    * family}, or null.
    */
-  static @Nullable Node findAncestorIn(NodeSource nodes, Node node, long family) {
+  public static @Nullable Node findAncestorIn(NodeSource nodes, Node node, long family) {
     return listPath(nodes, node).reversed().stream()
         .filter(each -> each.placement.family() == family)
         .findFirst()

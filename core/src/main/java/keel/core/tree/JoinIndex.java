@@ -15,7 +15,7 @@ import keel.core.state.SiteTable;
  * The boundaries and joins of one text family, indexed so that a chain of joins is followed in
  * linear time. Valid until the family changes.
  */
-final class JoinIndex {
+public final class JoinIndex {
   private final Node family;
   private final Boundaries boundaries;
 
@@ -33,16 +33,16 @@ final class JoinIndex {
     }
   }
 
-  List<Entry.Join> listJoinsOf(long member) {
+  public List<Entry.Join> listJoinsOf(long member) {
     return joinsByMember.getOrDefault(member, List.of());
   }
 
-  List<Entry.Join> listJoinsTo(long member) {
+  public List<Entry.Join> listJoinsTo(long member) {
     return joinsByTarget.getOrDefault(member, List.of());
   }
 
   /** Returns the member whose range {@code join}, which names this family, follows. */
-  long getTarget(Entry.Join join) {
+  public long getTarget(Entry.Join join) {
     int index =
         join.nextMember() == PackedIds.NONE
             ? boundaries.size()

@@ -31,7 +31,7 @@ public final class Joins {
   private final Long2ObjectMap<JoinIndex> indexes = new Long2ObjectOpenHashMap<>(2);
 
   /** An instance serves one query, for which it indexes each family once. */
-  Joins(NodeSource nodes) {
+  public Joins(NodeSource nodes) {
     this.nodes = nodes;
   }
 
@@ -112,7 +112,7 @@ public final class Joins {
   }
 
   /** Returns the family that {@code join} connects its {@code holder} to; perhaps that itself. */
-  static long getOtherFamily(NodeSource nodes, Node holder, Entry.Join join) {
+  public static long getOtherFamily(NodeSource nodes, Node holder, Entry.Join join) {
     return join.family() != holder.id
             || holder.getBoundaries(EntryKind.TEXT_BOUNDARY).findMember(join.member()) >= 0
         ? join.family()
@@ -131,7 +131,7 @@ public final class Joins {
   }
 
   /** Returns {@code node}, and in preorder the nodes that are joined to it. */
-  List<Node> listMembers(Node node) {
+  public List<Node> listMembers(Node node) {
     List<Node> members = new ArrayList<>();
     for (List<Node> stack = new ArrayList<>(List.of(node)); !stack.isEmpty(); ) {
       Node member = stack.removeLast();
@@ -163,13 +163,13 @@ public final class Joins {
   }
 
   /** Returns the nodes that were split off the end of {@code host}, or were once joined to it. */
-  LongList listFormerTails(Node host) {
+  public LongList listFormerTails(Node host) {
     Node last = listMembers(host).getLast();
     return listFormerTails(nodes.getTextFamily(last), last.id);
   }
 
   /** As above, for the last {@code member} of a text. Reads only its {@code family}. */
-  LongList listFormerTails(Node family, long member) {
+  public LongList listFormerTails(Node family, long member) {
     LongList tails = new LongArrayList();
     getIndex(family.id).listJoinsTo(member).forEach(join -> tails.add(join.member()));
     long next = findNextMember(family, member);
@@ -188,17 +188,17 @@ public final class Joins {
   }
 
   /** Spares a later look-up of {@code family}. */
-  void addFamily(Node family) {
+  public void addFamily(Node family) {
     indexes.put(family.id, new JoinIndex(family));
   }
 
   /** Returns the joins of {@code member} that could be in effect; the last one is. */
-  List<Entry.Join> listCandidates(Node member) {
+  public List<Entry.Join> listCandidates(Node member) {
     return listCandidates(Deletion.of(member));
   }
 
   /** As above, if the member had only the markers of {@code deletion}. */
-  List<Entry.Join> listCandidates(Deletion deletion) {
+  public List<Entry.Join> listCandidates(Deletion deletion) {
     Node member = deletion.node();
     if (member.state.isVisible() || !deletion.isInEffect()) {
       return List.of();
@@ -223,18 +223,18 @@ public final class Joins {
    * Returns the markers of {@code node}, without those of its joins if it also has others. What a
    * joiner has seen must not count as seen by a concurrent deleter.
    */
-  static Deletion excludeJoinDeletions(NodeSource nodes, Node node) {
+  public static Deletion excludeJoinDeletions(NodeSource nodes, Node node) {
     Deletion all = Deletion.of(node);
     Deletion others = all.selectMarkers(marker -> !isJoinMarker(nodes, node, marker));
     return others.markers().isEmpty() ? all : others;
   }
 
-  static boolean hasSameTarget(Entry.Join first, Entry.Join second) {
+  public static boolean hasSameTarget(Entry.Join first, Entry.Join second) {
     return first.family() == second.family() && first.nextMember() == second.nextMember();
   }
 
   /** Returns the nodes that are joined directly to {@code target}, in their former order. */
-  List<Node> listJoinedTo(long family, long target) {
+  public List<Node> listJoinedTo(long family, long target) {
     List<Node> joined = new ArrayList<>(1);
     for (Entry.Join join : getIndex(family).listJoinsTo(target)) {
       Node member = nodes.getNode(join.member());
@@ -272,7 +272,7 @@ public final class Joins {
     return joins.isEmpty() ? null : joins.getLast();
   }
 
-  JoinIndex getIndex(long family) {
+  public JoinIndex getIndex(long family) {
     return indexes.computeIfAbsent(family, _ -> new JoinIndex(nodes.getNode(family)));
   }
 
@@ -290,7 +290,7 @@ public final class Joins {
   }
 
   /** Returns null for a node that is archived and not fetched, and so has no part in a join. */
-  static @Nullable Node findRecord(NodeSource nodes, long id) {
+  public static @Nullable Node findRecord(NodeSource nodes, long id) {
     try {
       return nodes.findNode(id);
     } catch (ArchiveUnavailableException e) {

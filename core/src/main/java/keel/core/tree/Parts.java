@@ -36,7 +36,7 @@ public final class Parts {
   }
 
   /** Returns null if the boundary of {@code part} has been removed. */
-  static @Nullable Node findPreviousMember(NodeSource nodes, Node part) {
+  public static @Nullable Node findPreviousMember(NodeSource nodes, Node part) {
     Boundaries boundaries = getBoundaries(nodes, part);
     int index = boundaries.findMember(part.id);
     return index < 0 ? null : nodes.getNode(boundaries.getMember(index - 1));

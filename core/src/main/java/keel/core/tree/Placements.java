@@ -33,7 +33,7 @@ public final class Placements {
   }
 
   /** Returns the placements of {@code node}, latest first. */
-  static Stream<Entry.Placement> streamPlacements(Node node) {
+  public static Stream<Entry.Placement> streamPlacements(Node node) {
     return Arrays.stream(node.getEffectiveEntries())
         .filter(Entry.Placement.class::isInstance)
         .map(Entry.Placement.class::cast);

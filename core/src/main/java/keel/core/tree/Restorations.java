@@ -28,7 +28,7 @@ public final class Restorations {
         .toList();
   }
 
-  static boolean wasRestoredUnderLiveParent(Node node) {
+  public static boolean wasRestoredUnderLiveParent(Node node) {
     return listRecords(node).stream()
         .flatMapToLong(each -> Arrays.stream(each.context()))
         .anyMatch(id -> id == node.placement.id());

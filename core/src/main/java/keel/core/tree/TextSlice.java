@@ -40,7 +40,7 @@ public record TextSlice(Node family, KeyRange range, int start, int end) {
   }
 
   /** Returns null for the last range of the family. */
-  Entry.@Nullable Boundary findEndBoundary(SiteTable sites) {
+  public Entry.@Nullable Boundary findEndBoundary(SiteTable sites) {
     int[] upper = range.upper();
     if (upper == null) {
       return null;
@@ -55,7 +55,7 @@ public record TextSlice(Node family, KeyRange range, int start, int end) {
   }
 
   /** Returns the number of the slice's characters whose keys are below {@code key}. */
-  int findOffset(int[] key, SiteTable sites) {
+  public int findOffset(int[] key, SiteTable sites) {
     return Math.clamp(family.text.getRank(key, sites), start, end) - start;
   }
 

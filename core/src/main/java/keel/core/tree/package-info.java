@@ -1,2 +1,2 @@
-/** Derives the tree, its liveness, conflicts and executed forms from the state. Internal. */
+/** Derives placements, cycles, liveness, parts and joins from the state. Internal. */
 package keel.core.tree;

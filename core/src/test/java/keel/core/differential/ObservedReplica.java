@@ -13,13 +13,13 @@ import keel.core.document.Document;
 import keel.core.document.DocumentNodes;
 import keel.core.document.DocumentSnapshot;
 import keel.core.ot.Step;
+import keel.core.paragraph.TextResolution;
 import keel.core.property.Dumps;
 import keel.core.state.Entry;
 import keel.core.state.Node;
 import keel.core.state.NodeSource;
 import keel.core.state.Run;
 import keel.core.state.SiteTable;
-import keel.core.tree.TextResolution;
 
 /** A document, with the steps and executed forms that it has reported since they were cleared. */
 final class ObservedReplica {

@@ -12,8 +12,8 @@ import keel.core.Edit;
 import keel.core.Id;
 import keel.core.NodeContent;
 import keel.core.Operation;
-import keel.core.document.CachingView;
 import keel.core.document.TextComposition;
+import keel.core.view.CachingView;
 
 /**
  * Authors type a sentence each at one point, key by key, while they receive each other's keys. As

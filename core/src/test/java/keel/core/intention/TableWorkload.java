@@ -17,8 +17,8 @@ import keel.core.NodeView;
 import keel.core.Operation;
 import keel.core.intention.Action.Kind;
 import keel.core.table.Grid;
-import keel.core.table.TablePlan;
-import keel.core.table.TablePlanner;
+import keel.core.table.command.TablePlan;
+import keel.core.table.command.TablePlanner;
 
 /** Table commands, and typing of unique values in cells. */
 class TableWorkload extends Workload {

@@ -13,9 +13,9 @@ import keel.core.InvalidOperationException;
 import keel.core.NodeView;
 import keel.core.Operation;
 import keel.core.Position;
-import keel.core.document.CachingView;
 import keel.core.document.TextComposition;
 import keel.core.intention.Action.Kind;
+import keel.core.view.CachingView;
 
 /**
  * Every command that affects text, on paragraphs of unique tokens: splices, also against stale

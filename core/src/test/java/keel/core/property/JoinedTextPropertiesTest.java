@@ -14,10 +14,10 @@ import keel.core.Id;
 import keel.core.NodeState;
 import keel.core.NodeView;
 import keel.core.Operation;
-import keel.core.document.CachingView;
 import keel.core.document.Document;
 import keel.core.document.TextComposition;
 import keel.core.history.MemoryArea;
+import keel.core.view.CachingView;
 import org.junit.jupiter.api.Test;
 
 /** Follows each character through histories of {@link ParagraphOperations}. */

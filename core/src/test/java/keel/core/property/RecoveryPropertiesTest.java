@@ -18,7 +18,6 @@ import keel.core.MemoryNodeStore;
 import keel.core.NodeState;
 import keel.core.NodeView;
 import keel.core.Operation;
-import keel.core.document.CachingView;
 import keel.core.document.Document;
 import keel.core.document.TextComposition;
 import keel.core.history.DeletedSubtree;
@@ -27,6 +26,7 @@ import keel.core.history.MemoryArea;
 import keel.core.history.NodeHistory;
 import keel.core.history.NodeVersion;
 import keel.core.history.Reversion.Field;
+import keel.core.view.CachingView;
 import org.junit.jupiter.api.Test;
 
 /** Compares the memory area's pages and the replayed versions with the document itself. */

@@ -18,7 +18,7 @@ import keel.core.NodeContent;
 import keel.core.NodeView;
 import keel.core.Operation;
 import keel.core.Position;
-import keel.core.Replacement;
+import keel.core.replace.Replacement;
 import org.junit.jupiter.api.Test;
 
 /** A revert reaches the copy of a merged cell. See {@link TableTest} for the notation. */

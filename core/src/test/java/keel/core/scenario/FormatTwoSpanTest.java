@@ -24,7 +24,7 @@ import keel.core.NodeContent;
 import keel.core.Operation;
 import keel.core.Position;
 import keel.core.table.Grid;
-import keel.core.table.TableSlicer;
+import keel.core.table.command.TableSlicer;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 

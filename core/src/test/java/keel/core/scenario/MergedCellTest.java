@@ -25,8 +25,8 @@ import keel.core.Position;
 import keel.core.history.NodeHistory;
 import keel.core.history.NodeVersion;
 import keel.core.history.Reversion;
-import keel.core.table.TablePlan;
-import keel.core.table.TablePlanner;
+import keel.core.table.command.TablePlan;
+import keel.core.table.command.TablePlanner;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 

@@ -22,8 +22,8 @@ import keel.core.Position;
 import keel.core.document.Document;
 import keel.core.document.DocumentSnapshot;
 import keel.core.document.PendingEdit;
-import keel.core.edit.RevertPlanner;
-import keel.core.edit.UndoHistory;
+import keel.core.edit.context.UndoHistory;
+import keel.core.revert.RevertPlanner;
 
 /**
  * A document that tests edit by node name. In the tree notation, {@code P(a'text' b*(c))} is a node

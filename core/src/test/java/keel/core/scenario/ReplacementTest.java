@@ -10,7 +10,7 @@ import keel.core.Id;
 import keel.core.Mark;
 import keel.core.NodeView;
 import keel.core.Operation;
-import keel.core.Replacement;
+import keel.core.replace.Replacement;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

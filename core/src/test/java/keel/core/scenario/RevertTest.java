@@ -8,7 +8,7 @@ import java.util.stream.Stream;
 import keel.core.Id;
 import keel.core.Operation;
 import keel.core.Position;
-import keel.core.Replacement;
+import keel.core.replace.Replacement;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

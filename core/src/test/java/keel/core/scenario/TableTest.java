@@ -23,9 +23,9 @@ import keel.core.Operation;
 import keel.core.Position;
 import keel.core.table.CalsAttributes;
 import keel.core.table.Grid;
-import keel.core.table.TablePlan;
-import keel.core.table.TablePlanner;
-import keel.core.table.TableSlicer;
+import keel.core.table.command.TablePlan;
+import keel.core.table.command.TablePlanner;
+import keel.core.table.command.TableSlicer;
 import org.junit.jupiter.api.Test;
 
 /** Column identities. A grid is written as rows between bars, with {@code _} for an empty cell. */

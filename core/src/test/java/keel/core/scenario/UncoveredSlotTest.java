@@ -19,8 +19,8 @@ import keel.core.Id;
 import keel.core.InvalidOperationException;
 import keel.core.Operation;
 import keel.core.Position;
-import keel.core.table.TablePlan;
-import keel.core.table.TablePlanner;
+import keel.core.table.command.TablePlan;
+import keel.core.table.command.TablePlanner;
 import org.junit.jupiter.api.Test;
 
 /** No slot loses its merged value silently. See {@link TableTest} for the notation. */

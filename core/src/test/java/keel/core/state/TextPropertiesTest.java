@@ -10,8 +10,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.function.LongPredicate;
-import keel.core.edit.KeyFactory;
-import keel.core.tree.TextDifference;
+import keel.core.edit.context.KeyFactory;
+import keel.core.paragraph.TextDifference;
 import org.junit.jupiter.api.Test;
 
 /** Both representations of a text behave as a list of keyed characters, in all their versions. */

@@ -18,7 +18,7 @@ import keel.core.DocumentView;
 import keel.core.Id;
 import keel.core.NodeState;
 import keel.core.NodeView;
-import keel.formats.Json;
+import keel.formats.json.Json;
 import keel.formats.presentation.ManualTree;
 import keel.formats.presentation.Origin;
 import keel.formats.presentation.Presentation;

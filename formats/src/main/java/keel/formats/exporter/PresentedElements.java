@@ -8,7 +8,7 @@ import java.util.Set;
 import keel.core.Blob;
 import keel.core.Id;
 import keel.core.NodeView;
-import keel.formats.Json;
+import keel.formats.json.Json;
 import keel.formats.presentation.InlineBuilder;
 import keel.formats.presentation.Link;
 import keel.formats.presentation.ManualTree;

@@ -24,7 +24,6 @@ import javax.xml.stream.XMLResolver;
 import javax.xml.stream.XMLStreamConstants;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.transform.stream.StreamSource;
-import keel.formats.ImportException;
 import keel.formats.schema.Schema;
 import keel.formats.xml.DitaReferences;
 import keel.formats.xml.Reserved;

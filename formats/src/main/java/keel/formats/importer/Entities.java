@@ -13,7 +13,6 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.transform.stream.StreamSource;
-import keel.formats.ImportException;
 import keel.formats.xml.Resources;
 import keel.formats.xml.Whitespace;
 import org.jspecify.annotations.Nullable;

@@ -11,7 +11,6 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import keel.formats.ImportException;
 import keel.formats.xml.TreeCollector;
 import keel.formats.xml.XmlHandler;
 import keel.formats.xml.XmlNode;

@@ -10,7 +10,6 @@ import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import keel.formats.ImportException;
 import keel.formats.xml.DitaReferences;
 import keel.formats.xml.TableStructure;
 import keel.formats.xml.XmlNode;

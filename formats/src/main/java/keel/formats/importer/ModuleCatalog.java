@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import keel.formats.ImportException;
 import keel.formats.xml.ModuleCodes;
 import keel.formats.xml.TreeCollector;
 import keel.formats.xml.XmlHandler;

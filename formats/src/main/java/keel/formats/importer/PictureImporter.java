@@ -16,8 +16,6 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import keel.core.Blob;
 import keel.core.NodeContent;
-import keel.formats.ImportedManual;
-import keel.formats.ImportedPictures;
 import keel.formats.picture.PictureFiles;
 import keel.formats.picture.PictureType;
 import keel.formats.xml.InlineContent;

@@ -15,7 +15,6 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
-import keel.formats.ImportException;
 import keel.formats.xml.DitaReferences;
 import org.jspecify.annotations.Nullable;
 

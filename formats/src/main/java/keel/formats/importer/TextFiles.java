@@ -21,7 +21,6 @@ import java.util.HexFormat;
 import java.util.Objects;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.transform.stream.StreamSource;
-import keel.formats.ImportException;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes whole files, and reports the line of an invalid byte. */

@@ -3,7 +3,6 @@ package keel.formats.importer;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import keel.formats.ImportException;
 import keel.formats.xml.XmlNode;
 import keel.formats.xml.XmlSyntax;
 

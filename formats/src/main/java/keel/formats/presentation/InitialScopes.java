@@ -7,7 +7,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import keel.core.Id;
 import keel.core.NodeView;
-import keel.core.document.CachingView;
+import keel.core.view.CachingView;
 import keel.formats.xml.Reserved;
 import org.jspecify.annotations.Nullable;
 

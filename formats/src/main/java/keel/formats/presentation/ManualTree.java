@@ -19,7 +19,7 @@ import keel.core.Mark;
 import keel.core.NodeState;
 import keel.core.NodeView;
 import keel.core.Operation.SplitText;
-import keel.core.document.CachingView;
+import keel.core.view.CachingView;
 import keel.formats.xml.DitaReferences;
 import keel.formats.xml.Reserved;
 import keel.formats.xml.Vocabulary;

@@ -11,7 +11,7 @@ import keel.core.Id;
 import keel.core.NodeContent;
 import keel.core.NodeState;
 import keel.core.NodeView;
-import keel.core.document.CachingView;
+import keel.core.view.CachingView;
 import keel.formats.xml.ModuleCodes;
 import keel.formats.xml.Reserved;
 import org.jspecify.annotations.Nullable;

@@ -6,7 +6,7 @@ import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import keel.formats.JsonReader;
+import keel.formats.json.JsonReader;
 import keel.formats.xml.Resources;
 
 /** What kind of block a node is. The table of types is roles.json. */

@@ -9,7 +9,7 @@ import java.util.TreeMap;
 import java.util.regex.Pattern;
 import keel.core.Mark;
 import keel.core.NodeView;
-import keel.formats.Json;
+import keel.formats.json.Json;
 import keel.formats.xml.Fragments;
 import keel.formats.xml.InlineContent;
 import keel.formats.xml.ModuleCodes;

@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import keel.core.Mark;
-import keel.core.RangeReplacement;
+import keel.core.replace.RangeReplacement;
 import keel.formats.xml.Fragments;
 import keel.formats.xml.InlineContent;
 import keel.formats.xml.Reserved;

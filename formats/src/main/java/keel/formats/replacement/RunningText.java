@@ -9,7 +9,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import keel.core.Mark;
-import keel.core.RangeReplacement;
+import keel.core.replace.RangeReplacement;
 import keel.formats.presentation.PresentedText;
 import keel.formats.xml.InlineContent;
 

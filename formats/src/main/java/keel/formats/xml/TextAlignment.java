@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import keel.core.Mark;
-import keel.core.RangeReplacement;
+import keel.core.replace.RangeReplacement;
 
 /**
  * Carries the marks of a text over to an edited copy of it, which has none. Equal words are matched

@@ -18,18 +18,18 @@ import keel.peer.api.edit.EditSubmissionResource;
 import keel.peer.api.edit.EditVisibilityResource;
 import keel.peer.api.edit.ImportResource;
 import keel.peer.api.edit.TableEditResource;
+import keel.peer.api.editor.EditorApi;
+import keel.peer.api.presentation.PresentationQueries;
 import keel.peer.api.read.AnchorResource;
 import keel.peer.api.read.ExportResource;
 import keel.peer.api.read.NodeResource;
 import keel.peer.api.read.PageResource;
 import keel.peer.api.recovery.MemoryAreaRetry;
 import keel.peer.api.recovery.RecoveryResource;
-import keel.peer.editor.EditorApi;
+import keel.peer.api.release.ReleaseApi;
+import keel.peer.api.review.ReviewApi;
 import keel.peer.http.Handler;
 import keel.peer.http.Router;
-import keel.peer.presentation.PresentationQueries;
-import keel.peer.release.ReleaseApi;
-import keel.peer.review.ReviewApi;
 import keel.storage.directory.DataDirectory;
 
 /** The table of routes. */

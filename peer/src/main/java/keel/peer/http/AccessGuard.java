@@ -8,7 +8,7 @@ import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Set;
-import keel.formats.JsonReader;
+import keel.formats.json.JsonReader;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -30,8 +30,8 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import keel.formats.Json;
-import keel.formats.JsonReader;
+import keel.formats.json.Json;
+import keel.formats.json.JsonReader;
 import org.jspecify.annotations.Nullable;
 
 /**

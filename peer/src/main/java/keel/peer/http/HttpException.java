@@ -9,8 +9,8 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.RejectedExecutionException;
 import keel.core.ArchiveUnavailableException;
 import keel.core.InvalidOperationException;
-import keel.formats.Json;
-import keel.formats.JsonReader;
+import keel.formats.json.Json;
+import keel.formats.json.JsonReader;
 import keel.peer.access.AccessException;
 import keel.storage.StorageException;
 

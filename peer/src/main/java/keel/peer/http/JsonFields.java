@@ -4,7 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import keel.formats.Json;
+import keel.formats.json.Json;
 
 /** The content of a JSON object. */
 public interface JsonFields {

@@ -5,7 +5,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
-import keel.formats.JsonReader;
+import keel.formats.json.JsonReader;
 
 /** Maps a method and a path to a handler. Filled before the server starts, then only read. */
 public final class Router {

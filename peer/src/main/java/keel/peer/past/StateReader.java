@@ -19,7 +19,7 @@ import keel.core.Release;
 import keel.core.Version;
 import keel.core.document.DocumentSnapshot;
 import keel.formats.Formats;
-import keel.formats.JsonReader;
+import keel.formats.json.JsonReader;
 import keel.peer.http.HttpException;
 import keel.storage.disk.Disk;
 import keel.storage.past.DatedVersion;

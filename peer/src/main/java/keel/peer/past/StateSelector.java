@@ -7,7 +7,7 @@ import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeParseException;
 import java.time.temporal.ChronoField;
 import java.time.temporal.TemporalAccessor;
-import keel.formats.JsonReader;
+import keel.formats.json.JsonReader;
 import keel.peer.http.Exchange;
 import keel.peer.http.HttpException;
 import org.jspecify.annotations.Nullable;

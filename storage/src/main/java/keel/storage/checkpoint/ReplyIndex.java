@@ -125,7 +125,7 @@ public final class ReplyIndex {
         encodeReply("", receipt, NO_INVERSES, advanceTime(request.wallClockMillis())));
   }
 
-  /** Implements {@link keel.core.edit.UndoHistory.Store}. */
+  /** Implements {@link keel.core.edit.context.UndoHistory.Store}. */
   public byte @Nullable [] findInverses(Id edit, List<RecordTable> tables) {
     Reply reply = findReply(hashEdit(edit), tables);
     return reply != null && reply.receipt().edit().equals(edit) ? reply.inverses() : null;

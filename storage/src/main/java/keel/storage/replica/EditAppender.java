@@ -104,7 +104,7 @@ final class EditAppender {
     return log.isDurable() ? CompletableFuture.completedFuture(first) : replica.awaitSync(first);
   }
 
-  /** Implements {@link keel.core.edit.UndoHistory.Store}. */
+  /** Implements {@link keel.core.edit.context.UndoHistory.Store}. */
   byte @Nullable [] findInverses(Id edit) {
     return replies.findInverses(edit, checkpointer.getCheckpoint().replyTables());
   }

@@ -5,6 +5,7 @@ import keel.core.MalformedDataException;
 import keel.core.MemoryNodeStore;
 import keel.core.NodeRecord;
 import keel.core.codec.NodeDecoder;
+import keel.core.view.Header;
 import keel.testkit.fuzz.Fuzzer;
 import keel.testkit.fuzz.SampleHistory;
 import org.junit.jupiter.api.Test;

@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.zip.CRC32C;
 import keel.formats.Formats;
-import keel.formats.ImportException;
+import keel.formats.importer.ImportException;
 import keel.peer.link.InvalidInvitationException;
 import keel.peer.link.Invitation;
 import keel.replication.PeerAddress;

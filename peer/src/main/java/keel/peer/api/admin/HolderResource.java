@@ -8,7 +8,7 @@ import keel.core.Id;
 import keel.core.InvalidOperationException;
 import keel.core.Release;
 import keel.core.document.Document;
-import keel.formats.JsonReader;
+import keel.formats.json.JsonReader;
 import keel.peer.access.Device;
 import keel.peer.api.context.ApiContext;
 import keel.peer.http.Exchange;

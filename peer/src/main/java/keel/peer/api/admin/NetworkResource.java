@@ -1,7 +1,7 @@
 package keel.peer.api.admin;
 
 import java.io.IOException;
-import keel.formats.JsonReader;
+import keel.formats.json.JsonReader;
 import keel.peer.api.context.NetworkControl;
 import keel.peer.http.Exchange;
 import keel.peer.http.Handler;

@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import keel.core.DocumentView;
 import keel.core.document.Document;
-import keel.formats.Json;
+import keel.formats.json.Json;
 import keel.peer.access.Device;
 import keel.peer.link.Exclusion;
 import keel.replication.ReplicationStatus;

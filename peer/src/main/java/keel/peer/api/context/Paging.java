@@ -1,7 +1,7 @@
 package keel.peer.api.context;
 
 import keel.core.Id;
-import keel.formats.JsonReader;
+import keel.formats.json.JsonReader;
 import keel.peer.http.Exchange;
 import keel.peer.http.HttpException;
 

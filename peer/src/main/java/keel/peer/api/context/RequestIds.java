@@ -3,7 +3,7 @@ package keel.peer.api.context;
 import java.util.Objects;
 import keel.core.Id;
 import keel.core.InvalidOperationException;
-import keel.formats.JsonReader;
+import keel.formats.json.JsonReader;
 import keel.peer.http.Exchange;
 
 /** Parses the ids of requests. They are opaque to clients, so a malformed one is unknown. */

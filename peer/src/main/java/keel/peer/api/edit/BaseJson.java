@@ -12,7 +12,7 @@ import keel.core.Id;
 import keel.core.Operation;
 import keel.core.SeenText;
 import keel.core.Version;
-import keel.formats.JsonReader;
+import keel.formats.json.JsonReader;
 
 /** The field {@code base} of an edit request: the state that its author saw. */
 public final class BaseJson {

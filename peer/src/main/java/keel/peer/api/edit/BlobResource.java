@@ -3,7 +3,7 @@ package keel.peer.api.edit;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.DataInputStream;
 import keel.core.Blob;
-import keel.formats.JsonReader;
+import keel.formats.json.JsonReader;
 import keel.formats.picture.PictureType;
 import keel.peer.api.context.ApiContext;
 import keel.peer.http.Exchange;

@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import keel.core.Id;
 import keel.core.Operation;
-import keel.formats.JsonReader;
+import keel.formats.json.JsonReader;
 import keel.peer.http.HttpException;
 import keel.peer.http.MemoryLimits;
 

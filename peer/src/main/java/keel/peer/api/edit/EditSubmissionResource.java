@@ -7,7 +7,7 @@ import java.util.function.Supplier;
 import keel.core.Edit;
 import keel.core.Id;
 import keel.core.Operation;
-import keel.formats.NodeJson;
+import keel.formats.jsonl.NodeJson;
 import keel.formats.presentation.MovedScopes;
 import keel.peer.api.context.ApiContext;
 import keel.peer.http.Exchange;

@@ -11,7 +11,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import keel.core.Edit;
 import keel.core.Id;
-import keel.formats.JsonReader;
+import keel.formats.json.JsonReader;
 import keel.peer.api.context.RequestIds;
 import keel.peer.http.Exchange;
 import keel.storage.Replica;

@@ -6,7 +6,7 @@ import java.util.List;
 import keel.core.Edit;
 import keel.core.Id;
 import keel.core.TreeChange;
-import keel.formats.NodeJson;
+import keel.formats.jsonl.NodeJson;
 
 /** The JSON form of an edit's executed form. */
 final class EventJson {

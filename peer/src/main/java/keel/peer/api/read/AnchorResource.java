@@ -2,9 +2,9 @@ package keel.peer.api.read;
 
 import java.util.List;
 import keel.core.NodeView;
+import keel.peer.api.presentation.PresentationQueries;
 import keel.peer.http.Exchange;
 import keel.peer.http.Handler;
-import keel.peer.presentation.PresentationQueries;
 
 /** {@code GET /anchors?names=A,B}: the nodes that have those XML ids. */
 public final class AnchorResource implements Handler {

@@ -8,7 +8,7 @@ import keel.core.Id;
 import keel.core.NodeState;
 import keel.core.NodeView;
 import keel.core.document.Document;
-import keel.formats.NodeJson;
+import keel.formats.jsonl.NodeJson;
 import keel.peer.api.context.ApiContext;
 import keel.peer.api.context.RequestIds;
 import keel.peer.http.Exchange;

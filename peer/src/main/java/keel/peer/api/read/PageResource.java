@@ -8,14 +8,14 @@ import java.util.Map;
 import keel.core.Edit;
 import keel.core.Id;
 import keel.core.document.Document;
-import keel.formats.JsonReader;
+import keel.formats.json.JsonReader;
 import keel.peer.api.context.ApiContext;
 import keel.peer.api.context.RequestIds;
+import keel.peer.api.page.PageWriter;
+import keel.peer.api.presentation.PresentationQueries;
 import keel.peer.http.Exchange;
 import keel.peer.http.Handler;
 import keel.peer.http.HttpException;
-import keel.peer.page.PageWriter;
-import keel.peer.presentation.PresentationQueries;
 import keel.storage.ReplicaListener;
 import org.jspecify.annotations.Nullable;
 

@@ -1,0 +1,193 @@
+package keel.core.conflict;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import keel.core.Conflict;
+import keel.core.Id;
+import keel.core.paragraph.NodeViews;
+import keel.core.state.Boundaries;
+import keel.core.state.Dismissals;
+import keel.core.state.Entry;
+import keel.core.state.EntryKind;
+import keel.core.state.Node;
+import keel.core.state.NodeSource;
+import keel.core.state.OrderKeys;
+import keel.core.state.PackedIds;
+import keel.core.state.SiteTable;
+import keel.core.tree.Joins;
+
+/**
+ * A split copies the attributes that its author saw, so its part lacks a concurrent change. Two
+ * kinds of {@link Entry.CrossingContext} detect that: the <i>scope</i> of a change covers the
+ * splits and joins that its author saw, and the <i>acknowledgement</i> of a part covers the scopes
+ * that the splitter saw.
+ */
+public final class AttributeScopes {
+  /** The key of an acknowledgement, and the prefix of that of a scope. No node has it. */
+  private static final int[] KEY_PREFIX = OrderKeys.addOffset(OrderKeys.getInitialKey(2), -1);
+
+  private AttributeScopes() {}
+
+  public static boolean isRecordKey(int[] key) {
+    return OrderKeys.getCommonLength(key, KEY_PREFIX) == KEY_PREFIX.length;
+  }
+
+  public static Entry createScope(long id, String name, LongList seenIds) {
+    return new Entry.CrossingContext(id, createKey(name), PackedIds.createContext(seenIds));
+  }
+
+  public static Entry createAcknowledgement(long id, LongList scopeIds) {
+    return new Entry.CrossingContext(id, KEY_PREFIX, PackedIds.createContext(scopeIds));
+  }
+
+  public static List<Entry.CrossingContext> listScopes(Node node, String name) {
+    int[] key = createKey(name);
+    return listRecords(node).stream().filter(each -> Arrays.equals(each.key(), key)).toList();
+  }
+
+  /**
+   * Returns whether an open conflict names a part that lacks a change of the attribute {@code
+   * name}.
+   */
+  public static boolean hasOpenConflict(NodeSource nodes, Node node, String name) {
+    List<Conflict.Side> sides = findConflictSides(nodes, node).get(name);
+    return sides != null && !Dismissals.isDismissed(node, Conflict.Kind.CONCURRENT_SPLIT, sides);
+  }
+
+  /** Returns the ids of the splits and joins that delimit {@code node}. */
+  public static LongList listExtentIds(NodeSource nodes, Node node) {
+    LongList ids = new LongArrayList(0);
+    for (Node member : Joins.listMembers(nodes, node)) {
+      member.getDeleteMarkers().forEach(marker -> ids.add(marker.id()));
+      for (EntryKind kind : Boundaries.KINDS) {
+        nodes
+            .getNode(member.getFamily(kind))
+            .getBoundaries(kind)
+            .forEach(each -> ids.add(each.member()));
+      }
+    }
+    return ids;
+  }
+
+  /** Returns the ids of the scopes that the members of {@code node} have or have acknowledged. */
+  public static LongList listScopeIds(NodeSource nodes, Node node) {
+    LongList ids = new LongArrayList(0);
+    for (Node member : Joins.listMembers(nodes, node)) {
+      for (Entry.CrossingContext record : listRecords(member)) {
+        ids.addAll(isScope(record) ? LongList.of(record.id()) : LongList.of(record.context()));
+      }
+    }
+    return ids;
+  }
+
+  /**
+   * Returns, by attribute name, a side for each part that lacks a change of {@code node}, then one
+   * for the change.
+   */
+  static Map<String, List<Conflict.Side>> findConflictSides(NodeSource nodes, Node node) {
+    Map<String, List<Conflict.Side>> sidesByName = new TreeMap<>();
+    for (Entry.CrossingContext scope : listRecords(node)) {
+      for (Node part : isScope(scope) ? listUnseenParts(nodes, node, scope) : List.<Node>of()) {
+        Map<String, String> attributes = NodeViews.getAttributes(node);
+        Map<String, String> partAttributes = NodeViews.getAttributes(part);
+        Set<String> names = new TreeSet<>(attributes.keySet());
+        names.addAll(partAttributes.keySet());
+        for (String name : names) {
+          if (Arrays.equals(scope.key(), createKey(name))
+              && !Objects.equals(attributes.get(name), partAttributes.get(name))
+              && !hasChosenValue(node, part, name, scope)) {
+            Conflict.Side change =
+                new Conflict.Side(
+                    Conflict.Action.EDIT,
+                    nodes.sites.unpack(scope.id()),
+                    attributes.get(name),
+                    null);
+            Id partId = nodes.sites.unpack(part.id);
+            Conflict.Side split = new Conflict.Side(Conflict.Action.SPLIT, partId, null, partId);
+            List<Conflict.Side> sides =
+                sidesByName.computeIfAbsent(name, _ -> new ArrayList<>(List.of(change)));
+            if (!sides.contains(split)) {
+              sides.add(sides.size() - 1, split);
+            }
+          }
+        }
+      }
+    }
+    return sidesByName;
+  }
+
+  /**
+   * Returns whether the splitter saw the change with {@code scope}, or someone has set {@code name}
+   * on {@code part}. A choice to follow {@code node} is no value of the part's own.
+   */
+  private static boolean hasChosenValue(Node node, Node part, String name, Entry scope) {
+    return listRecords(part).stream()
+            .anyMatch(each -> !isScope(each) && PackedIds.isCovered(scope.id(), each.context()))
+        || part.getValues(EntryKind.ATTRIBUTE).stream()
+            .anyMatch(
+                value ->
+                    value.name().equals(name)
+                        && !value.isInitial()
+                        && !ChoiceConflicts.isCopiedToParts(node, value));
+  }
+
+  /** Returns the visible parts whose content the author of {@code scope} saw in {@code node}. */
+  private static List<Node> listUnseenParts(
+      NodeSource nodes, Node node, Entry.CrossingContext scope) {
+    List<Node> parts = new ArrayList<>(List.of(node));
+    LongSet visitedIds = LongOpenHashSet.of(node.id);
+    for (int partIndex = 0; partIndex < parts.size(); partIndex++) {
+      Node host = parts.get(partIndex);
+      for (Node member : Joins.listMembers(nodes, host)) {
+        if (member.id != host.id
+            && member.getDeleteMarkers().stream()
+                .noneMatch(join -> PackedIds.isCovered(join.id(), scope.context()))) {
+          continue;
+        }
+        for (EntryKind kind : Boundaries.KINDS) {
+          Boundaries boundaries = nodes.getNode(member.getFamily(kind)).getBoundaries(kind);
+          for (Entry.Boundary end = boundaries.findEnd(member.id);
+              end != null
+                  && !PackedIds.isCovered(end.member(), scope.context())
+                  && visitedIds.add(end.member());
+              end = boundaries.findEnd(end.member())) {
+            Node part = nodes.findVisibleNode(end.member());
+            if (part != null) {
+              parts.add(part);
+            }
+          }
+        }
+      }
+    }
+    return parts.subList(1, parts.size());
+  }
+
+  private static List<Entry.CrossingContext> listRecords(Node node) {
+    return node.<Entry.CrossingContext>getList(EntryKind.CROSSING_CONTEXT).stream()
+        .filter(each -> isRecordKey(each.key()))
+        .toList();
+  }
+
+  private static boolean isScope(Entry.CrossingContext record) {
+    return record.key().length > KEY_PREFIX.length;
+  }
+
+  private static int[] createKey(String name) {
+    return OrderKeys.appendSegment(
+        KEY_PREFIX,
+        KEY_PREFIX.length,
+        name.hashCode() & (Integer.MAX_VALUE >> 1),
+        SiteTable.INITIAL_SITE,
+        OrderKeys.OFFSET_STEP);
+  }
+}

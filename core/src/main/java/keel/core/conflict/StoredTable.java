@@ -1,0 +1,95 @@
+package keel.core.conflict;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import keel.core.Id;
+import keel.core.InvalidOperationException;
+import keel.core.MergeRules;
+import keel.core.NodeView;
+import keel.core.paragraph.NodeViews;
+import keel.core.state.Node;
+import keel.core.state.NodeSource;
+import keel.core.table.TableNodes;
+import keel.core.table.TableSource;
+import keel.core.tree.ChildLists;
+
+/** The table around one entry, read from the stored nodes for the conflicts of that entry. */
+final class StoredTable implements TableNodes {
+  final Node row;
+  final Node table;
+
+  private final NodeSource nodes;
+  private final Map<Id, List<Id>> selectedChildren = new HashMap<>(0);
+
+  StoredTable(NodeSource nodes, Node entry) {
+    this.nodes = nodes;
+    row = nodes.getOwner(entry.placement);
+    Node ancestor = row;
+    for (Node parent = nodes.getParent(row);
+        parent != null
+            && (ancestor.id == row.id || TableSource.GROUP_TYPES.contains(ancestor.type));
+        parent = nodes.getParent(parent)) {
+      ancestor = parent;
+    }
+    table = ancestor;
+  }
+
+  /** Hides all rows other than {@code rows}, which are siblings of {@link #row}. */
+  void selectRows(List<Node> rows) {
+    Node group = nodes.getOwner(row.placement);
+    selectChildren(table, List.of(group));
+    selectChildren(group, rows);
+  }
+
+  /** Keeps the column specifications, which precede the rows. */
+  private void selectChildren(Node parent, List<Node> children) {
+    List<Id> ids = new ArrayList<>();
+    for (int index = 0; index < parent.getChildCount(); index++) {
+      Node child = nodes.findVisibleNode(parent.getChild(index));
+      if (child != null) {
+        if (child.type.equals("row") || TableSource.GROUP_TYPES.contains(child.type)) {
+          break;
+        }
+        ids.add(nodes.sites.unpack(child.id));
+      }
+    }
+    children.forEach(child -> ids.add(nodes.sites.unpack(child.id)));
+    selectedChildren.put(nodes.sites.unpack(parent.id), ids);
+  }
+
+  @Override
+  public NodeView getNode(Id id) {
+    Node node = nodes.sites.findIndex(id.site()) < 0 ? null : nodes.findNode(nodes.sites.pack(id));
+    if (node == null) {
+      throw new InvalidOperationException(
+          InvalidOperationException.Code.UNKNOWN_NODE, "this peer has no node " + id);
+    }
+    return NodeViews.createView(nodes, node);
+  }
+
+  @Override
+  public List<Id> getChildren(Id id) {
+    List<Id> selected = selectedChildren.get(id);
+    return selected != null
+        ? selected
+        : ChildLists.getVisibleChildren(nodes, nodes.getNode(nodes.sites.pack(id)))
+            .longStream()
+            .mapToObj(nodes.sites::unpack)
+            .toList();
+  }
+
+  @Override
+  public List<Id> getRestorableChildren(Id id) {
+    return ChildLists.listRestorableChildren(nodes, nodes.getNode(nodes.sites.pack(id)))
+        .longStream()
+        .mapToObj(nodes.sites::unpack)
+        .toList();
+  }
+
+  @Override
+  public MergeRules getRules() {
+    return nodes.getRules();
+  }
+}

@@ -1,0 +1,75 @@
+package keel.core.conflict;
+
+import java.util.List;
+import java.util.function.Predicate;
+import keel.core.Conflict;
+import keel.core.Id;
+import keel.core.Operation;
+import keel.core.state.Entry;
+import keel.core.state.EntryKind;
+import keel.core.state.Node;
+import keel.core.state.NodeSource;
+import keel.core.table.TableAttributes;
+import keel.core.table.TableSource;
+
+/** Finds the one {@code concurrent_split} conflict that a visible part of a table can have. */
+public final class TableConflicts {
+  /**
+   * On a reference to rows: the columns of its table or their table changed while it was deleted.
+   */
+  private static final String COLUMNS_CHANGED = TableAttributes.PREFIX + "reused-columns-changed";
+
+  private TableConflicts() {}
+
+  /** Returns the change that makes the deleted {@code reference} a conflict once it is restored. */
+  public static Operation markChangedColumns(Id reference) {
+    return new Operation.SetAttribute(reference, COLUMNS_CHANGED, "true");
+  }
+
+  /** Reads no other node than {@code node}. */
+  public static boolean mayHaveConflict(Node node) {
+    return RowCopies.isCopy(node)
+        || (node.hasKind(EntryKind.ATTRIBUTE)
+            && RowCopies.hasAttribute(
+                node,
+                name -> name.equals(COLUMNS_CHANGED) || name.equals(TableAttributes.CHANGED_SPAN)));
+  }
+
+  /** {@code hasLateEdit} tests whether a deleted node is listed as {@code edited_while_deleted}. */
+  public static List<Conflict.Side> findSides(
+      NodeSource nodes, Node node, Predicate<Node> hasLateEdit) {
+    if (!mayHaveConflict(node) || nodes.getParent(node) == null) {
+      return List.of();
+    }
+    if (!TableSource.isEntry(node.type)) {
+      return findReferenceSides(nodes, node);
+    }
+    List<Conflict.Side> sides =
+        RowCopies.isCopy(node)
+            ? new RowCopies(nodes, node).findConflictSides(hasLateEdit)
+            : List.of();
+    if (!sides.isEmpty()) {
+      return sides;
+    }
+    Id row = UncoveredSlots.findRow(nodes, node);
+    Id entry = nodes.sites.unpack(node.id);
+    return row == null
+        ? FormatTwoResize.findSides(nodes, node)
+        : List.of(
+            new Conflict.Side(Conflict.Action.EDIT, entry, null, entry),
+            new Conflict.Side(Conflict.Action.MOVE, row, null, row));
+  }
+
+  private static List<Conflict.Side> findReferenceSides(NodeSource nodes, Node node) {
+    for (Entry.Value value : node.getValues(EntryKind.ATTRIBUTE)) {
+      if (value.name().equals(COLUMNS_CHANGED) && !value.isInitial()) {
+        Id reference = nodes.sites.unpack(node.id);
+        return List.of(
+            new Conflict.Side(Conflict.Action.INSERT, reference, null, reference),
+            new Conflict.Side(
+                Conflict.Action.EDIT, nodes.sites.unpack(value.origin()), null, null));
+      }
+    }
+    return List.of();
+  }
+}

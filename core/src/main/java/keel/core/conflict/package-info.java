@@ -1,0 +1,2 @@
+/** Derives the conflicts of a node from the state. Internal. */
+package keel.core.conflict;

@@ -1,0 +1,341 @@
+package keel.core.edit.text;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import keel.core.NodeState;
+import keel.core.edit.context.ChildKeys;
+import keel.core.edit.context.EditContext;
+import keel.core.paragraph.TextDifference;
+import keel.core.state.Entry;
+import keel.core.state.Inverse;
+import keel.core.state.Node;
+import keel.core.state.Text;
+import keel.core.text.Markups;
+import keel.core.text.TextRange;
+import keel.core.text.Words;
+import keel.core.tree.Joins;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Undoes changes of text. It leaves alone a range that someone has changed since or that {@link
+ * UndoDisputes is disputed}, together with the adjoining keystrokes that the same edit undoes, and
+ * reports that.
+ */
+public final class TextReverter {
+  /**
+   * A step of this undo, which put the removed text of {@code splice} instead of {@code replaced}.
+   */
+  private record Reverted(SplicedRange range, Text replaced, Inverse.RevertSplice splice) {}
+
+  private final EditContext edit;
+  private final UndoDisputes disputes;
+  private final TextOperations texts;
+  private final SideOperations sideOperations;
+  private final MarkReverter marks;
+  private final List<Reverted> reverted = new ArrayList<>();
+  private @Nullable SplicedRange lastSkipped;
+  private @Nullable Reverted lastSkippedStep;
+  private final Map<Long, List<SplicedRange>> skippedRanges = new HashMap<>();
+
+  /** By family, the last splice of the undone edit, until the undo reaches it. */
+  private final Map<Long, Inverse.RevertSplice> nextSplices = new HashMap<>();
+
+  public TextReverter(
+      EditContext edit, TextOperations texts, MarkOperations marks, SideOperations sides) {
+    this.edit = edit;
+    disputes = new UndoDisputes(edit);
+    this.texts = texts;
+    sideOperations = sides;
+    this.marks = new MarkReverter(edit, marks);
+  }
+
+  /** Starts the undo of one edit, and returns those of its {@code inverses} that it must apply. */
+  public List<Inverse> startUndo(List<Inverse> inverses) {
+    List<Inverse> steps = disputes.skipDisputedChoices(inverses);
+    for (Inverse step : steps) {
+      if (step instanceof Inverse.RevertSplice splice) {
+        nextSplices.put(splice.node(), splice);
+      } else if (!(step instanceof Inverse.RevertMark
+          || step instanceof Inverse.RevertResize
+          || step instanceof Inverse.RevertEntry)) {
+        nextSplices.clear(); // It may change the paragraph of an earlier splice.
+      }
+    }
+    return steps;
+  }
+
+  public void revertSplice(Node family, Inverse.RevertSplice splice) {
+    nextSplices.remove(family.id);
+    edit.texts.openText(family);
+    SplicedRange range = SplicedRange.of(family, splice.removed(), splice.inserted(), edit.sites);
+    Text current = family.text.slice(range.getStart(), range.getEnd());
+    Reverted last = new Reverted(range, current, splice);
+    if (isUnchanged(range, splice)
+        && !hasChangedNumberMarks(range, splice)
+        && (lastSkippedStep == null || !areAdjacent(lastSkippedStep, last))) {
+      if (current.length() == 0 && (reverted.isEmpty() || !areAdjacent(reverted.getLast(), last))) {
+        new EqualChanges(edit).keepOtherRemoval(range, splice.removed());
+      }
+      // After an earlier step, the text may have an unfinished word.
+      SideRanges ranges =
+          reverted.isEmpty() && isReplacement(splice) ? SideRanges.ofQuantity(edit, range) : null;
+      sideOperations.runWithoutClosing(
+          () ->
+              marks.changeText(family, () -> texts.replaceText(family, current, splice.removed())));
+      if (ranges != null) {
+        ranges.updateSides();
+      }
+      reverted.add(last);
+      return;
+    }
+    lastSkippedStep = last;
+    skippedRanges.computeIfAbsent(family.id, _ -> new ArrayList<>()).add(range);
+    List<Reverted> kept = new ArrayList<>(List.of(last));
+    while (!reverted.isEmpty() && areAdjacent(reverted.getLast(), last)) {
+      last = reverted.removeLast();
+      repeatSplice(last);
+      kept.add(last);
+    }
+    for (Reverted step : kept) {
+      marks.restoreMarks(step.range.family(), step.replaced);
+      edit.reportSkipped(step.range.locateStart(edit.nodes).text().node());
+    }
+    lastSkipped = lastSkipped == null ? range : range.extendOver(lastSkipped);
+  }
+
+  private void repeatSplice(Reverted step) {
+    texts.replaceText(step.range.family(), step.splice.removed(), step.replaced);
+  }
+
+  /** A side stays open or closed if the undo leaves the text of its range alone. */
+  public void revertSide(Node family, Entry.TextSides side, boolean isOpen) {
+    int[] upper = side.upperFamily() == family.id ? side.upper() : TextRange.MAX_KEY;
+    SplicedRange range = new SplicedRange(family, side.lower(), upper, edit.sites);
+    edit.texts.openText(family);
+    if (!adjoinsSkipped(range) && !precedesSkippedSplice(range)) {
+      sideOperations.setSideOpen(family, side, isOpen);
+    }
+  }
+
+  public void reset() {
+    marks.reset();
+    reverted.clear();
+    lastSkipped = null;
+    lastSkippedStep = null;
+    skippedRanges.clear();
+  }
+
+  /** An extension precedes the splice whose characters it marks, and so is never skipped. */
+  public void revertResize(Node family, Inverse.RevertResize resize) {
+    Entry.Markup after = resize.after();
+    edit.texts.openText(family);
+    if (Markups.containsRange(resize.before(), after, edit.sites)
+        || !adjoinsSkipped(new SplicedRange(family, after.first(), after.last(), edit.sites))) {
+      marks.revertResize(family, resize);
+    }
+  }
+
+  /** The marks of a skipped range stay as they are, like its text. */
+  public void revertMark(Node family, Entry.Markup markup, boolean wasInserted) {
+    SplicedRange range = new SplicedRange(family, markup.first(), markup.last(), edit.sites);
+    edit.texts.openText(family);
+    if (adjoinsSkipped(range) || precedesSkippedSplice(range)) {
+      return;
+    }
+    if (wasInserted) {
+      marks.revertInsertion(family, markup);
+    } else {
+      marks.revertRemoval(family, markup);
+    }
+  }
+
+  /**
+   * Runs {@code change}, a split or a join, and makes its undo depend on the words at the break.
+   */
+  public void changeBreak(Runnable change) {
+    int start = edit.inverses.size();
+    change.run();
+    start = Math.min(start, edit.inverses.size()); // A skipped split withdraws earlier inverses.
+    List<Inverse> added = edit.inverses.subList(start, edit.inverses.size());
+    if (!added.isEmpty() && added.stream().noneMatch(Inverse.Skipped.class::isInstance)) {
+      List<Inverse> steps = List.copyOf(added);
+      added.clear();
+      Node member = edit.nodes.getNode(steps.getLast().node());
+      Surroundings words = findSurroundingsOfStart(member);
+      edit.inverses.add(new Inverse.RevertBreak(member.id, words.before(), words.after(), steps));
+    }
+  }
+
+  public void revertBreak(Node member, Inverse.RevertBreak change, Consumer<Inverse> applier) {
+    Surroundings words = findSurroundingsOfStart(member);
+    Surroundings earlier = new Surroundings(change.before(), change.after());
+    if (!reverted.isEmpty()
+        && Words.isInsideWord(words.before() + words.after(), words.before().length())
+        && Joins.isDeletedAfterJoin(edit.nodes, member)) {
+      // The join stays, so the text that this undo has restored would form a word across it.
+      while (!reverted.isEmpty()) {
+        repeatSplice(reverted.removeLast());
+      }
+      edit.reportSkipped(Joins.findHost(edit.nodes, member));
+      return;
+    }
+    List<Reverted> earlierSteps = List.copyOf(reverted);
+    if (words.keepsWordOf(earlier)
+        && (member.state != NodeState.LIVE || words.keepsQuantityOf(earlier))) {
+      reverted.clear(); // The break is safe between the present words, so those must stay.
+      changeBreak(() -> change.steps().reversed().forEach(applier));
+    } else {
+      edit.reportSkipped(Joins.findHost(edit.nodes, member));
+    }
+    if (change.steps().stream().anyMatch(Inverse.SeparateText.class::isInstance)
+        && Joins.isJoined(edit.nodes, member)
+        && Words.isInsideWord(words.before() + words.after(), words.before().length())) {
+      repeatSeparator(member, earlierSteps);
+    }
+  }
+
+  /**
+   * A join that stays needs the text that was typed between its words, so it repeats those {@code
+   * steps}.
+   */
+  private void repeatSeparator(Node member, List<Reverted> steps) {
+    TextLocation join = TextLocation.ofStart(edit.nodes, member);
+    List<SplicedRange> separators = new ArrayList<>();
+    for (Reverted step : steps) {
+      TextLocation start = step.range.locateStart(edit.nodes);
+      if (start.text().node() == join.text().node()
+          && start.offset() <= join.offset()
+          && join.offset() <= step.range.locateEnd(edit.nodes).offset()) {
+        separators.add(step.range);
+      }
+    }
+    repeatConnectedSteps(separators, steps);
+  }
+
+  /** Repeats the {@code steps} that touch one of {@code ranges}, directly or through each other. */
+  private void repeatConnectedSteps(List<SplicedRange> ranges, List<Reverted> steps) {
+    Set<Reverted> connected = Collections.newSetFromMap(new IdentityHashMap<>());
+    for (List<SplicedRange> pending = new ArrayList<>(ranges); !pending.isEmpty(); ) {
+      SplicedRange range = pending.removeLast();
+      for (Reverted step : steps) {
+        if (!connected.contains(step) && areTouching(range, step.range)) {
+          connected.add(step);
+          pending.add(step.range);
+        }
+      }
+    }
+    List<Reverted> repeated = steps.reversed().stream().filter(connected::contains).toList();
+    reverted.removeAll(repeated);
+    repeated.forEach(this::repeatSplice);
+    for (Reverted step : repeated) {
+      marks.restoreMarks(step.range.family(), step.replaced);
+    }
+  }
+
+  private Surroundings findSurroundingsOfStart(Node member) {
+    edit.texts.openText(member);
+    Node previous = null;
+    if (member.state == NodeState.LIVE) {
+      previous = new ChildKeys(edit).findPreviousSibling(member);
+      previous = previous == null ? edit.nodes.getParent(member) : previous;
+    }
+    return TextLocation.findSurroundingsOfBreak(edit.nodes, previous, member);
+  }
+
+  /** Removing and restoring a mark at {@code markRange} would change how it nests. */
+  private boolean precedesSkippedSplice(SplicedRange markRange) {
+    Inverse.RevertSplice splice = nextSplices.get(markRange.family().id);
+    if (splice == null) {
+      return false;
+    }
+    SplicedRange range =
+        SplicedRange.of(markRange.family(), splice.removed(), splice.inserted(), edit.sites);
+    return range.adjoins(markRange, edit.nodes) && !isUnchanged(range, splice);
+  }
+
+  private boolean isUnchanged(SplicedRange range, Inverse.RevertSplice splice) {
+    Text current = range.family().text.slice(range.getStart(), range.getEnd());
+    if (!TextDifference.compute(current, splice.inserted(), edit.sites).isEmpty()
+        || !range.isContiguous(edit.nodes)
+        || adjoinsSkipped(range)
+        || TextDifference.compute(splice.removed(), current, edit.sites).stream()
+            .anyMatch(
+                each -> EqualChanges.isTypedByOthers(range.family(), each.getInserted(current)))) {
+      return false;
+    }
+    if (splice.before() == null || splice.after() == null) {
+      return true;
+    }
+    if (!range.findSentence(edit.nodes).allowsUndo(splice)) {
+      return false;
+    }
+    if (disputes.isDisputed(range)) {
+      return false;
+    }
+
+    Surroundings earlier = new Surroundings(splice.before(), splice.after());
+    Surroundings words = range.findSurroundings(edit.nodes);
+    // After a skipped step, changed words may be the replacement of the text that was skipped.
+    return hasSkippedStepInParagraph(range)
+        ? words.equals(earlier)
+        : words.allowsReplacement(
+            current.getCharacters(), splice.removed().getCharacters(), earlier);
+  }
+
+  private boolean hasChangedNumberMarks(SplicedRange range, Inverse.RevertSplice splice) {
+    if (splice.markHash() == 0 || splice.before() == null || splice.after() == null) {
+      return false;
+    }
+    Surroundings words = range.findSurroundings(edit.nodes);
+    return splice.markHash() != range.hashNumberMarks(words, splice.removed())
+        && words.hasEdgeWordsOf(new Surroundings(splice.before(), splice.after()))
+        && Stream.of(splice.inserted(), splice.removed())
+            .anyMatch(text -> extendsWord(text.getCharacters(), words));
+  }
+
+  private static boolean extendsWord(String characters, Surroundings words) {
+    return Words.isInsideWord(words.before() + characters, words.before().length())
+        || Words.isInsideWord(characters + words.after(), characters.length());
+  }
+
+  /** Keystrokes at one point had the same text on one side, even if text has come between since. */
+  private boolean areAdjacent(Reverted first, Reverted second) {
+    return areTouching(first.range, second.range)
+        || (first.range.family().id == second.range.family().id
+            && !(isReplacement(first.splice) && isReplacement(second.splice))
+            && (Objects.equals(first.splice.before(), second.splice.before())
+                || Objects.equals(first.splice.after(), second.splice.after())));
+  }
+
+  private boolean areTouching(SplicedRange first, SplicedRange second) {
+    return first.adjoins(second, edit.nodes) || first.sharesWord(second, edit.nodes);
+  }
+
+  /** Two replacements at one point overlap, so equal words beside them prove nothing. */
+  private static boolean isReplacement(Inverse.RevertSplice splice) {
+    return splice.removed().length() > 0 && splice.inserted().length() > 0;
+  }
+
+  private boolean hasSkippedStepInParagraph(SplicedRange range) {
+    long host = range.locateStart(edit.nodes).text().node();
+    return Stream.concat(
+            Stream.ofNullable(lastSkipped),
+            skippedRanges.getOrDefault(range.family().id, List.of()).stream())
+        .anyMatch(
+            skipped ->
+                skipped.locateStart(edit.nodes).text().node() == host
+                    || skipped.locateEnd(edit.nodes).text().node() == host);
+  }
+
+  private boolean adjoinsSkipped(SplicedRange range) {
+    return lastSkipped != null && lastSkipped.adjoins(range, edit.nodes);
+  }
+}

@@ -1,0 +1,2 @@
+/** Finds and replaces text without breaking a number. */
+package keel.core.replace;

@@ -1,0 +1,226 @@
+package keel.core.table.command;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import keel.core.DocumentView;
+import keel.core.Id;
+import keel.core.InvalidOperationException;
+import keel.core.NodeContent;
+import keel.core.NodeView;
+import keel.core.Operation;
+import keel.core.Position;
+import keel.core.table.SpanIds;
+import keel.core.table.SpanRows;
+import keel.core.table.TableAttributes;
+import keel.core.table.TableSource;
+
+/**
+ * Keeps the values of a table in their columns under operations that are no table commands. An
+ * entry without a column id counts its column from the entries before and above it, so it is pinned
+ * before those change. An instance serves one edit, and reads a table only if it has to pin.
+ */
+public final class EntryPinner {
+  private final DocumentView document;
+  private final Map<Id, TablePins> tables = new HashMap<>(0);
+
+  /** {@code document} shows the result of the edit's operations so far. */
+  public EntryPinner(DocumentView document) {
+    this.document = document;
+  }
+
+  /** Returns the pins that must precede {@code operation}; see {@link TablePlan#pins}. */
+  public List<Operation> listPins(Operation operation) {
+    return switch (operation) {
+      case Operation.Delete delete -> pinForRemoval(delete.node());
+      case Operation.JoinText join -> pinForRemoval(join.node());
+      case Operation.SplitText split -> pinForRemoval(split.node());
+      case Operation.Split split -> pinForRemoval(split.at());
+      case Operation.Move move -> pinForMove(move);
+      case Operation.Restore restore -> pinForRestore(document.getNode(restore.node()));
+      case Operation.Insert insert -> pinForInsert(insert);
+      default -> List.of();
+    };
+  }
+
+  private List<Operation> pinForMove(Operation.Move move) {
+    NodeView node = document.getNode(move.node());
+    Set<Operation> pins = new LinkedHashSet<>(pinForRemoval(node.id()));
+    pins.addAll(pinForArrival(node.type(), move.parent(), move.position()));
+    if (node.type().equals("row") && (!pins.isEmpty() || affectsPinnedSpan(move))) {
+      pins.add(new Operation.SetAttribute(node.id(), SpanRows.MOVED, "true"));
+    }
+    return List.copyOf(pins);
+  }
+
+  /** Returns whether {@code move} takes a row out of a span that has pins, or into one. */
+  boolean affectsPinnedSpan(Operation.Move move) {
+    NodeView node = document.getNode(move.node());
+    return node.type().equals("row")
+        && (SpanRows.namesAnySpan(node)
+            || listEntries(document.getRestorableChildren(node.id())).stream()
+                .anyMatch(SpanIds::hasSpanId)
+            || listChildrenFrom(move.parent(), move.position()).stream()
+                .limit(1)
+                .map(document::getNode)
+                .anyMatch(SpanRows::namesAnySpan));
+  }
+
+  /** A row that an earlier format deleted is no longer counted by {@code morerows}. */
+  private List<Operation> pinForRestore(NodeView node) {
+    Id group = node.parent();
+    if (group == null
+        || !node.type().equals("row")
+        || SpanRows.namesAnySpan(node)
+        || !document.getNode(group).state().isVisible()
+        || !mayBeInRowSpan(document.getRestorableChildren(node.id()), group)) {
+      return List.of();
+    }
+    return new TablePins(new TableSource(document, findTable(group).id())).pinAllSpans();
+  }
+
+  private List<Operation> pinForRemoval(Id id) {
+    NodeView node = document.getNode(id);
+    Id parent = node.parent();
+    if (parent == null || !node.state().isVisible()) {
+      return List.of();
+    }
+    if (TableSource.isEntry(node.type())) {
+      return !isPinned(node) || TableSource.getMoreRows(node) > 0 || hasDependentEntry(parent, node)
+          ? pinRow(parent)
+          : List.of();
+    }
+    return switch (node.type()) {
+      case "row" -> mayBeInRowSpan(document.getChildren(id), parent) ? pinRow(id) : List.of();
+      case "colspec", "spanspec" -> pinTable(parent);
+      default -> List.of();
+    };
+  }
+
+  private List<Operation> pinForInsert(Operation.Insert insert) {
+    Id parent = insert.parent();
+    NodeContent content = insert.content();
+    List<Operation> pins =
+        parent == null ? List.of() : pinForArrival(content.type(), parent, insert.position());
+    if (!pins.isEmpty()
+        && TableSource.isEntry(content.type())
+        && !content.attributes().containsKey(TableAttributes.COLUMN)) {
+      throw new InvalidOperationException(
+          InvalidOperationException.Code.BAD_REQUEST,
+          "an entry without the attribute "
+              + TableAttributes.COLUMN
+              + " would shift the later entries of row "
+              + parent
+              + " to other columns; insert it last, or use the table command insertColumn");
+    }
+    return pins;
+  }
+
+  private List<Operation> pinForArrival(String type, Id parent, Position position) {
+    if (TableSource.isEntry(type)) {
+      return listEntries(listChildrenFrom(parent, position)).stream()
+              .allMatch(EntryPinner::isPinned)
+          ? List.of()
+          : pinRow(parent);
+    }
+    return switch (type) {
+      case "row" ->
+          listChildrenFrom(parent, position).stream()
+              .findFirst()
+              .map(this::pinForRemoval)
+              .orElse(List.of());
+      case "colspec" -> pinTable(parent);
+      default -> List.of();
+    };
+  }
+
+  /** Returns whether an entry counts its column from the pinned {@code entry}. */
+  private boolean hasDependentEntry(Id row, NodeView entry) {
+    return listEntries(listChildrenFrom(row, new Position.After(entry.id()))).stream()
+        .takeWhile(later -> getNumber(entry) > 0 && getNumber(later) <= getNumber(entry))
+        .anyMatch(later -> !isPinned(later));
+  }
+
+  /** A row in a span has an entry that starts one, or lacks an entry in some column. */
+  private boolean mayBeInRowSpan(List<Id> rowChildren, Id group) {
+    List<NodeView> entries = listEntries(rowChildren);
+    Map<String, String> attributes = findTable(group).attributes();
+    int originalCount = TableAttributes.parseNumber(attributes.get("cols"));
+    long insertedCount =
+        attributes.keySet().stream()
+            .filter(name -> name.startsWith(TableAttributes.POSITION + "n"))
+            .count();
+    return (originalCount == 0 && !entries.isEmpty())
+        || entries.size() != originalCount + insertedCount
+        || entries.stream().anyMatch(entry -> TableSource.getMoreRows(entry) > 0);
+  }
+
+  private List<Operation> pinRow(Id id) {
+    NodeView row = document.getNode(id);
+    Id group = row.parent();
+    if (group == null || !row.type().equals("row")) {
+      return List.of();
+    }
+    Id table = findTable(group).id();
+    if (readTable(table).findRow(id) < 0) { // This edit has added the row.
+      tables.remove(table);
+    }
+    TablePins pins = readTable(table);
+    int rowIndex = pins.findRow(id);
+    List<Operation> operations =
+        new ArrayList<>(rowIndex < 0 ? List.of() : pins.pinSpans(rowIndex));
+    operations.removeIf(
+        pin ->
+            pin instanceof Operation.SetAttribute set
+                && Objects.equals(
+                    set.value(), document.getNode(set.node()).attributes().get(set.name())));
+    return operations;
+  }
+
+  private List<Operation> pinTable(Id group) {
+    NodeView table = findTable(group);
+    return table.state().isVisible()
+        ? new TablePins(new TableSource(document, table.id())).pinAllRows()
+        : List.of();
+  }
+
+  private TablePins readTable(Id table) {
+    return tables.computeIfAbsent(table, _ -> new TablePins(new TableSource(document, table)));
+  }
+
+  private NodeView findTable(Id id) {
+    return TableSource.findTable(document, id);
+  }
+
+  /** Returns no children of a deleted {@code parent}, which may be archived. */
+  private List<Id> listChildrenFrom(Id parent, Position position) {
+    if (position instanceof Position.Last || !document.getNode(parent).state().isVisible()) {
+      return List.of();
+    }
+    List<Id> children = document.getChildren(parent);
+    return position instanceof Position.After(Id sibling)
+        ? children.subList(children.indexOf(sibling) + 1, children.size())
+        : children;
+  }
+
+  private List<NodeView> listEntries(List<Id> ids) {
+    return ids.stream()
+        .map(document::getNode)
+        .filter(node -> TableSource.isEntry(node.type()))
+        .toList();
+  }
+
+  private static boolean isPinned(NodeView entry) {
+    return TableAttributes.getColumnId(entry, TableAttributes.COLUMN) != null;
+  }
+
+  /** Returns the number of the original column to which {@code entry} is pinned, or else 0. */
+  private static int getNumber(NodeView entry) {
+    String column = TableAttributes.getColumnId(entry, TableAttributes.COLUMN);
+    return column == null ? 0 : TableSource.getNumber(column);
+  }
+}

@@ -1,0 +1,71 @@
+package keel.core.view;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.HashSet;
+import java.util.Set;
+import keel.core.state.Node;
+import keel.core.state.NodeSource;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Records which nodes and child lists of a snapshot one computation reads. A source caches derived
+ * texts, whose reads a second computation would not repeat, so each has a recorder of its own.
+ */
+final class ReadRecorder extends NodeSource {
+  private static final int MAX_CACHED_NODE_COUNT = 4096;
+
+  private final NodeSource source;
+
+  /** Consecutive computations read the same ancestors. */
+  private final Long2ObjectOpenHashMap<Node> cache;
+
+  private final Set<Node> readNodes = new HashSet<>();
+
+  ReadRecorder(NodeSource source) {
+    this(source, new Long2ObjectOpenHashMap<>());
+  }
+
+  private ReadRecorder(NodeSource source, Long2ObjectOpenHashMap<Node> cache) {
+    super(source);
+    this.source = source;
+    this.cache = cache;
+  }
+
+  /** Returns the recorder of the next computation, which takes over the decoded nodes. */
+  ReadRecorder createSuccessor() {
+    if (cache.size() > MAX_CACHED_NODE_COUNT) {
+      cache.clear();
+    }
+    return new ReadRecorder(source, cache);
+  }
+
+  @Override
+  public @Nullable Node findNode(long id) {
+    Node node = cache.get(id);
+    if (node == null) {
+      node = source.findNode(id);
+      if (node == null) {
+        return null;
+      }
+      cache.put(id, node);
+    }
+    if (readNodes.add(node)) {
+      node.hasReadChildren = false;
+    }
+    return node;
+  }
+
+  /** Returns the reads in the notation of {@link ChangeLog}. */
+  long[] listReads() {
+    LongArrayList reads = new LongArrayList(readNodes.size());
+    for (Node node : readNodes) {
+      reads.add(node.id);
+      if (node.hasReadChildren) {
+        reads.add(~node.id);
+      }
+    }
+
+    return reads.toLongArray();
+  }
+}

@@ -1,0 +1,2 @@
+/** Read-only views of a state, and the indexes that they use. */
+package keel.core.view;

@@ -1,0 +1,2 @@
+/** Reads and writes JSON values. */
+package keel.formats.json;

@@ -1,0 +1,2 @@
+/** Answers the requests that present nodes, and keeps the indexes that they need. */
+package keel.peer.api.presentation;

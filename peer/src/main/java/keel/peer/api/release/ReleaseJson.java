@@ -1,0 +1,40 @@
+package keel.peer.api.release;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
+import java.util.HexFormat;
+import keel.core.Release;
+import keel.core.history.Releases;
+import keel.peer.past.StateReader;
+import keel.storage.past.History;
+
+/** The JSON form of releases, which the HTTP API and the command line share. */
+public final class ReleaseJson {
+  private ReleaseJson() {}
+
+  /** Writes the field {@code items}, the oldest release first. It reads the disk. */
+  public static void writeList(JsonGenerator json, StateReader reader, History history)
+      throws IOException {
+    Releases releases = history.present().getReleases();
+    json.writeArrayFieldStart("items");
+    for (Release release : releases.listAll()) {
+      json.writeStartObject();
+      writeFields(json, release);
+      json.writeBooleanField("isAmbiguous", releases.isAmbiguous(release));
+      json.writeBooleanField("isAvailable", reader.isAvailable(release, history));
+      json.writeEndObject();
+    }
+    json.writeEndArray();
+    json.writeNullField("next");
+  }
+
+  static void writeFields(JsonGenerator json, Release release) throws IOException {
+    json.writeStringField("id", release.id().toString());
+    json.writeStringField("name", release.name());
+    json.writeStringField("author", release.author());
+    json.writeNumberField("timeMillis", release.timeMillis());
+    json.writeStringField("version", HexFormat.of().toHexDigits(release.versionDigest()));
+    json.writeStringField("sha256", release.sha256());
+    json.writeNumberField("conflictCount", release.conflictCount());
+  }
+}

@@ -1,5 +1,0 @@
-/** The browser editor's files, and the resources that serve its outline, search and review. */
-@NullMarked
-package keel.peer.editor;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,2 +1,0 @@
-/** Reads the part of the manual that the editor's page shows. */
-package keel.peer.page;

@@ -1,2 +1,0 @@
-/** The routes that issue, list, show and compare releases. */
-package keel.peer.release;

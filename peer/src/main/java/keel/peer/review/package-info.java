@@ -1,2 +1,0 @@
-/** The HTTP resources that review work: conflicts, changes, edits, reverts and replacements. */
-package keel.peer.review;
