@@ -10,7 +10,7 @@ existed, and the first reviewer lost with no notice. `ConflictChoiceTest` showed
 
 | Option | Result |
 | --- | --- |
-| A dismissal writes the shown value or move again | Failed earlier: it revived removed attributes and reordered siblings. See [bug-opposite-resolutions.md](bug-opposite-resolutions.md). |
+| A dismissal writes the shown value or move again | Failed earlier: it revived removed attributes and reordered siblings. See [bugs/opposite-resolutions.md](bugs/opposite-resolutions.md). |
 | `Choice(fingerprint, side)` | Not built. Once a resolution has removed the sides, their values are not in the state, so a card could not offer them. Nor does it tell "Keep it" from "Delete it". |
 | `Choice(fingerprint, outcome)` | Chosen. The outcome has the chosen value or position, or the node that the same edit deleted or restored. |
 

@@ -45,7 +45,7 @@ tier of their former parent.
 
 ## What remains
 
-The last row is for the seeds that guided the fixes. Of the next 20,000 seeds, 16 failed. [A later entry](bug-steps-change-order-silently.md) fixes most of these kinds:
+The last row is for the seeds that guided the fixes. Of the next 20,000 seeds, 16 failed. [A later entry](bugs/steps-change-order-silently.md) fixes most of these kinds:
 
 | seeds | history |
 | --- | --- |

@@ -87,7 +87,7 @@ A cell that only earlier releases have changed is examined only if it is a copy.
 ## What stays, as listed conflicts
 
 - **A copy retains a concurrently deleted column.** Omitting it would leave a visible value outside the grid, which the checker forbids. Deleting the column again closes it.
-- **A second deleter's outdated copy** [stays in the tree](bug-undone-cell-value-stays-in-tree.md) until its conflict is dismissed.
+- **A second deleter's outdated copy** [stays in the tree](bugs/undone-cell-value-stays-in-tree.md) until its conflict is dismissed.
   That is also the one violation left in 50,000 histories of each workload from seed 71000000 (`spans` 71035547): the checker accepts an omitted copy only if typing has replaced its value everywhere.
-- **A count that 0.2.0 has lowered** [can cover a row too many](bug-upgrade-drops-span-change.md). The grid cannot tell, but a conflict may read the deleted row's markers (`FormatTwoResize`).
+- **A count that 0.2.0 has lowered** [can cover a row too many](bugs/upgrade-drops-span-change.md). The grid cannot tell, but a conflict may read the deleted row's markers (`FormatTwoResize`).
   A deletion by 0.3.0 has not recorded that row, and is not listed.

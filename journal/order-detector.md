@@ -48,5 +48,5 @@ an entry that is concurrent with the reversed one, which no sequential history h
 ## A related attempt
 
 Keys that follow joined children (`ChildKeys` in `8f0f3a53`) were tried again. `RestoredOrderTest.undoneJoinToTheParentPassesNoConcurrentSubstep` then passes,
-but seed 30 of the differential test still fails on [a resumed join](bug-resumed-join-differs-from-proof.md), so they are not merged either.
+but seed 30 of the differential test still fails on [a resumed join](bugs/resumed-join-differs-from-proof.md), so they are not merged either.
 The figures for 10 seeds, for the detector alone and for bytes were measured with those keys; the patch lacks them.

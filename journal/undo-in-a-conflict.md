@@ -3,7 +3,7 @@
 ## Problem
 
 An undo had merge rules of its own. Undoing the shown side promoted a hidden one, undoing a hidden side withdrew it, and a merge reverted a promotion that
-raced with a withdrawal. Each side carried a hash of its base for that. [Six regressions](bug-undo-hides-colleague-value.md) later, an undone word could still
+raced with a withdrawal. Each side carried a hash of its base for that. [Six regressions](bugs/undo-hides-colleague-value.md) later, an undone word could still
 return, and an edit with its undo changed a merge (`traced_words` 125266 and 9030390).
 
 ## Decision
@@ -45,8 +45,8 @@ split was wrong (`UndoPropertiesTest`, seed 499), so only steps of marks and sid
 | A side has `[…]` (`TextPruningTest`) | It is listed as a conflict. Filling it from history is not built. |
 | A choice across paragraphs types characters again, which can then show twice (`retypedSideDoublesNoWord`) | Both copies lie in a listed conflict. |
 | A splice without `marks` combines with a later exponent (`TextMarkTest`) | A revision is a hash of characters, so the requests of a client that saw the exponent and of one that did not are equal. Marks in the revision would tell them apart; that is not built. |
-| A fragment after three edits of 0.1.0 (`FormatOneEditsTest`) | It is listed as a conflict. Those edits kept no removed characters, and [a gap in their place](bug-upgrade-edit-forgets-word-changes.md) fused other words. |
-| A lost exponent after two edits of 0.2.0 (`FormatTwoEditsTest`) | It is listed as a conflict, but the side lacks the mark. [Only the history has it](bug-upgrade-undo-removes-exponent.md), and a merge must not depend on history. |
+| A fragment after three edits of 0.1.0 (`FormatOneEditsTest`) | It is listed as a conflict. Those edits kept no removed characters, and [a gap in their place](bugs/upgrade-edit-forgets-word-changes.md) fused other words. |
+| A lost exponent after two edits of 0.2.0 (`FormatTwoEditsTest`) | It is listed as a conflict, but the side lacks the mark. [Only the history has it](bugs/upgrade-undo-removes-exponent.md), and a merge must not depend on history. |
 
 ## Checker
 

@@ -33,4 +33,4 @@ characters in a merge's patch are now candidates too, with the authors of the un
 The list was empty while the history had any gap. It now has the stored edits, and says so if unread ones are missing. A node that
 [a gap affects](revert.md#history-gaps) has a change of the kind `unknown`. Marking the list as read covers the missing edits, because they may never arrive.
 
-Deleted nodes that a descendant retains are in [a note of their own](bug-unread-retained-nodes.md).
+Deleted nodes that a descendant retains are in [a note of their own](bugs/unread-retained-nodes.md).

@@ -131,7 +131,7 @@ class S1000dModuleTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-new-section-invalidates-publication.md",
+      value = "journal/bugs/new-section-invalidates-publication.md",
       withExceptions = AssertionError.class)
   void paragraphInAnEntryIsNotExportedAsItsChild() throws IOException {
     Document document = importVerifiedModules(true);

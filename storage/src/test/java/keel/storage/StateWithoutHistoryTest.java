@@ -38,7 +38,7 @@ class StateWithoutHistoryTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-joiner-sends-whole-manual.md",
+      value = "journal/bugs/joiner-sends-whole-manual.md",
       withExceptions = AssertionError.class)
   void differenceBeyondTheRecentHistoryIsNotTheWholeState() {
     Fixtures.create(runtime, disk, Fixtures.createManual(100, 100));
@@ -62,7 +62,7 @@ class StateWithoutHistoryTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-retry-after-lost-history.md",
+      value = "journal/bugs/retry-after-lost-history.md",
       withExceptions = AssertionError.class)
   void retryOfARequestThatEightLaterOnesFollowedGetsTheFirstReply() {
     assertRetryGetsTheFirstReply(8, "Open the valve");

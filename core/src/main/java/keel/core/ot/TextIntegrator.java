@@ -64,7 +64,7 @@ final class TextIntegrator {
 
   /**
    * Only a faulty peer removes half of a surrogate pair. UTF-8 stores the other half as "?", so the
-   * text in memory gets that too. See journal/bug-malformed-edit-cuts-surrogate-pair.md.
+   * text in memory gets that too. See journal/bugs/malformed-edit-cuts-surrogate-pair.md.
    */
   private static void removePiece(Node family, Piece piece) {
     int index = piece.index();

@@ -65,7 +65,7 @@ class LeanDifferentialTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-resumed-join-differs-from-proof.md",
+      value = "journal/bugs/resumed-join-differs-from-proof.md",
       withExceptions = AssertionError.class)
   void javaCoreAgreesOnTheTextOfAResumedJoin() {
     compareHistory(684);

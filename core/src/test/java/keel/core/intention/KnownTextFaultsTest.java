@@ -6,7 +6,7 @@ import keel.core.intention.IntentionChecker.WorkloadType;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Histories that fail, or once did. See journal/bug-conflicts-across-paragraphs.md. */
+/** Histories that fail, or once did. See journal/bugs/conflicts-across-paragraphs.md. */
 class KnownTextFaultsTest {
   @Test
   void chosenSideRevivesNoWordOfADeletedParagraph() {
@@ -48,13 +48,13 @@ class KnownTextFaultsTest {
     assertHistoriesPass(WorkloadType.MARKS, 6004119);
   }
 
-  /** See journal/bug-redo-in-hidden-side-removes-marks.md. */
+  /** See journal/bugs/redo-in-hidden-side-removes-marks.md. */
   @Test
   void redoInHiddenSideKeepsVisibleMarks() {
     assertHistoriesPass(WorkloadType.MARKS, 7001435);
   }
 
-  /** See journal/bug-conflict-side-duplicates-words.md. */
+  /** See journal/bugs/conflict-side-duplicates-words.md. */
   @Test
   void sideAfterStaleSplicesDuplicatesNoWord() {
     assertHistoriesPass(WorkloadType.HOT_PARAGRAPH, 7000512);

@@ -6,7 +6,7 @@ import keel.core.intention.IntentionChecker.WorkloadType;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Structural histories that have failed; see journal/bug-steps-change-order-silently.md. */
+/** Structural histories that have failed; see journal/bugs/steps-change-order-silently.md. */
 class KnownTreeFaultsTest {
   @Test
   void textOfAJoinedParagraphPassesNoChild() {
@@ -106,25 +106,25 @@ class KnownTreeFaultsTest {
     checkSeeds(WorkloadType.SPANS, 9011897);
   }
 
-  /** See journal/bug-second-copy-of-merged-cell-throws.md. */
+  /** See journal/bugs/second-copy-of-merged-cell-throws.md. */
   @Test
   void commandOnAnEditedCellCopySucceeds() {
     checkSeeds(WorkloadType.SPANS, 7001745, 8102078);
   }
 
-  /** See journal/bug-undone-cell-value-stays-in-tree.md. */
+  /** See journal/bugs/undone-cell-value-stays-in-tree.md. */
   @Test
   void undoneValueInAConcurrentCellCopyIsListed() {
     checkSeeds(WorkloadType.SPANS, 7002298);
   }
 
-  /** See journal/bug-row-deletion-drops-empty-column.md. */
+  /** See journal/bugs/row-deletion-drops-empty-column.md. */
   @Test
   void rowDeletionKeepsEmptyLastColumn() {
     checkSeeds(WorkloadType.TABLES, 7002436, 8113075, 8118610);
   }
 
-  /** See journal/bug-undo-of-restore-keeps-split.md. */
+  /** See journal/bugs/undo-of-restore-keeps-split.md. */
   @Test
   void undoOfRestoreRemovesRestoredSplit() {
     checkSeeds(WorkloadType.STRUCTURE, 7000885, 8515773);
@@ -281,7 +281,7 @@ class KnownTreeFaultsTest {
     checkSeeds(WorkloadType.TABLES, 30049432);
   }
 
-  /** See journal/bug-restored-copies-miss-conflict.md. */
+  /** See journal/bugs/restored-copies-miss-conflict.md. */
   @Test
   void restoredCopiesAreInEveryListOfConflicts() {
     checkSeeds(WorkloadType.SPANS, 60003121);

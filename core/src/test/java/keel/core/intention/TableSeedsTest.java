@@ -53,7 +53,7 @@ class TableSeedsTest {
     assertNoViolation(WorkloadType.SPANS, 72012003);
   }
 
-  /** See journal/bug-undone-cell-value-stays-in-tree.md. */
+  /** See journal/bugs/undone-cell-value-stays-in-tree.md. */
   @Test
   @ExpectedToFail(
       value = "only the grid omits the listed copy",

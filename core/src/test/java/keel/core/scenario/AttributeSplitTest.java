@@ -138,7 +138,7 @@ class AttributeSplitTest {
     assertThat(peer.describeConflicts()).containsExactly("concurrent_split:a");
   }
 
-  /** See journal/bug-open-tree-faults.md. */
+  /** See journal/bugs/open-tree-faults.md. */
   @Test
   @ExpectedToFail(
       value = "a separated paragraph has its own attributes",

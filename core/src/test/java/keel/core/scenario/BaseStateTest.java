@@ -380,7 +380,7 @@ class BaseStateTest {
         .toList();
   }
 
-  /** See journal/bug-delayed-request-reorders-steps.md. */
+  /** See journal/bugs/delayed-request-reorders-steps.md. */
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
   void deletionCoversOwnEditWithoutUndoHistory() {

@@ -159,7 +159,7 @@ class ConflictChoiceTest {
     assertThat(second.describeMarks("u")).containsExactly("superscript:2", "superscript:3");
   }
 
-  /** See journal/bug-revert-changes-exponent.md. */
+  /** See journal/bugs/revert-changes-exponent.md. */
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
   void revertOfAStaleSpliceShowsTheSideThatItHid() {

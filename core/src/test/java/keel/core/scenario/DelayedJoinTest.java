@@ -79,7 +79,7 @@ class DelayedJoinTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-delayed-join-fuses-numbers.md",
+      value = "journal/bugs/delayed-join-fuses-numbers.md",
       withExceptions = AssertionError.class)
   void redoneChangeDoesNotSeparateTheWord() {
     List<Peer> peers = Scenario.createPeers("P(a'Use 12' b'56 Nm')", 2);

@@ -73,7 +73,7 @@ class DelayedTypingTest {
     assertThat(retypeAcrossRestart(" litres remain.")).isEqualTo("Fill tank 2 /270 litres remain.");
   }
 
-  /** See journal/bug-retyped-value-crosses-split.md. */
+  /** See journal/bugs/retyped-value-crosses-split.md. */
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
   void retypedLastValueFollowsAnUnseenSplitAfterARestart() {

@@ -48,7 +48,7 @@ class DeletedColumnTest {
     }
   }
 
-  /** See journal/bug-redone-column-deletion-loses-heading.md. */
+  /** See journal/bugs/redone-column-deletion-loses-heading.md. */
   @Test
   void redoAndConcurrentRevertLeaveNoColumnWithoutItsHeading() {
     assertColumnHasHeading(false);

@@ -20,7 +20,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Merges in which one device, or one merged cell, has several concurrent versions. */
 class KnownMergeFaultsTest {
-  /** See journal/bug-own-edit-covers-colleague-move.md. */
+  /** See journal/bugs/own-edit-covers-colleague-move.md. */
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
   void delayedDeletionCoversAnOwnKeylessEditAfterARestart() {

@@ -12,7 +12,7 @@ import keel.core.Position;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** See journal/bug-open-tree-faults.md. */
+/** See journal/bugs/open-tree-faults.md. */
 class KnownOrderLimitsTest {
   @Test
   void delayedWarningBeforeAStepThatLeftRecentlyIsListed() {

@@ -10,7 +10,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Open faults of reverts that are planned from the history. */
 class KnownRevertFaultsTest {
 
-  /** See journal/bug-reverted-choice-adds-space.md. */
+  /** See journal/bugs/reverted-choice-adds-space.md. */
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
   void revertOfAChoiceAddsNoSpace() {

@@ -21,7 +21,7 @@ class MarkedValuePropertiesTest {
   private static final int START = "To ".length();
   private static final int STEP_COUNT = 12;
 
-  /** See journal/bug-conflict-fragments-marked-value.md. */
+  /** See journal/bugs/conflict-fragments-marked-value.md. */
   private static final List<Integer> FAILING_SEEDS = List.of(4900);
 
   @Test

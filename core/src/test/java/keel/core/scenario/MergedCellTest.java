@@ -196,7 +196,7 @@ class MergedCellTest {
             });
   }
 
-  /** See journal/bug-undone-cell-value-stays-in-tree.md. */
+  /** See journal/bugs/undone-cell-value-stays-in-tree.md. */
   @Test
   @ExpectedToFail(
       value = "only the grid omits the other deleter's copy",

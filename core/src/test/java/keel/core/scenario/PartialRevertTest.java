@@ -36,7 +36,7 @@ class PartialRevertTest {
     }
   }
 
-  /** See journal/bug-reverted-revert-drops-mark.md. */
+  /** See journal/bugs/reverted-revert-drops-mark.md. */
   @Test
   void revertOfARevertedStaleSpliceKeepsTheMarks() {
     List<Peer> peers = Scenario.createPeers("R(t'5p93k26pu3 qg')", 2);

@@ -65,7 +65,7 @@ class RestoredOrderTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-restored-order-is-wrong.md",
+      value = "journal/bugs/restored-order-is-wrong.md",
       withExceptions = AssertionError.class)
   void undoneJoinToTheParentPassesNoConcurrentSubstep() {
     assertUndoneJoinKeepsOrder(false);

@@ -185,7 +185,7 @@ class RowMoveTest {
         .assertConflicts("concurrent_split:_");
   }
 
-  /** See journal/bug-open-tree-faults.md. */
+  /** See journal/bugs/open-tree-faults.md. */
   @Test
   @ExpectedToFail(
       value = "the copy counts as a new value, which retains the column",

@@ -6,7 +6,7 @@ import keel.core.Id;
 import keel.core.NodeView;
 import keel.formats.xml.DitaReferences;
 
-/** Resolves DITA's {@code conrefend}. See journal/bug-moved-step-leaves-reused-range.md. */
+/** Resolves DITA's {@code conrefend}. See journal/bugs/moved-step-leaves-reused-range.md. */
 public final class ReusedRanges {
   private ReusedRanges() {}
 

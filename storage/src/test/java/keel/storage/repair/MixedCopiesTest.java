@@ -63,7 +63,7 @@ class MixedCopiesTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-start-on-full-disk-leaves-mirror-short.md",
+      value = "journal/bugs/start-on-full-disk-leaves-mirror-short.md",
       withExceptions = AssertionError.class)
   void receivedEditWithRoomForOneCopySurvivesAnOldCopy() throws IOException {
     assertReceivedEditSurvivesAnOldCopy(20_000);
@@ -183,7 +183,7 @@ class MixedCopiesTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-interrupted-merge-of-copies.md",
+      value = "journal/bugs/interrupted-merge-of-copies.md",
       withExceptions = AssertionError.class)
   void archiveFileOfAnEarlierFormatWaitsForAnEditOfAnotherNode() throws IOException {
     assertFileWithoutPredecessorsWaits(1);

@@ -52,7 +52,7 @@ class TableSpareTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-destroyed-table-hides-joiners-edits.md",
+      value = "journal/bugs/destroyed-table-hides-joiners-edits.md",
       withExceptions = AssertionError.class)
   void editThatIsConcurrentWithADestroyedTableIsShownAfterTheSecondJoin() throws IOException {
     Replica author = join(runtime, origin, new MemoryDisk());

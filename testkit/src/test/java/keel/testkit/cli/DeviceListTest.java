@@ -20,7 +20,7 @@ class DeviceListTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-holders-of-plain-copies.md",
+      value = "journal/bugs/holders-of-plain-copies.md",
       withExceptions = AssertionError.class)
   void holdersDoesNotConfirmACopyThatHasNeverRun() throws Exception {
     assertOtherCopyIsUnconfirmed(/* startsCopy= */ false);
