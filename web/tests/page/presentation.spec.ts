@@ -134,6 +134,7 @@ test("a DITA topic has one row, with its keyed name, and its new title is export
   await pressKeys(page, "F2");
   await page.keyboard.type("Empty the pump\n");
   await expect(getRow(page, "1 Empty the pump")).toBeVisible();
+  await waitUntilSaved(page);
   expect(await peer.exportText("xml")).toMatch(
     /<task id="drain">.*?<title>Empty the pump<\/title>\s*<taskbody>/s,
   );
