@@ -15,7 +15,6 @@ for (const type of ["step", "warning"]) {
     await section.selectText("Nested|");
     await page.keyboard.type("\n\nVent");
     await waitUntilSaved(page);
-    test.fail(true, "insertBlock adds the paragraph after the outermost list");
     expect(await readTexts(page)).toEqual(["Stop", "Nested", "Vent", "Drain"]);
   });
 }

@@ -113,18 +113,16 @@ function splitAtSelection(draft: Draft): void {
   const isEmptyLast = isEmpty(draft, node) && getSiblingId(model, node, 1) === null;
   if (isEmptyLast && (role === "item" || isAdmonition(getRole(parent)))) {
     const empty = findEmptyBlock(draft, node);
-    insertBlock(draft, PARAGRAPH);
+    const outerItem = listPath(model, (empty ?? node).parent!).find(isItem);
+    if (outerItem) insertItemAfter(draft, outerItem);
+    else insertBlock(draft, PARAGRAPH);
     return draft.applyOperation({ op: "delete", node: (empty ?? node).id });
   }
   // A DITA step has exactly one command.
-  if (node.type === "cmd" && isAtEnd && node.text !== "") {
-    const step = draft.insertNode(parent.parent!, parent.id, { type: parent.type });
-    return draft.setCaret(createTextPosition(step.id, 0));
-  }
+  if (node.type === "cmd" && isAtEnd && node.text !== "") return insertItemAfter(draft, parent);
   // An imported step holds its text in paragraphs; a second Enter starts the next step.
   if (isEmptyLast && getRole(parent) === "item" && parent.children.length > 1) {
-    const item = draft.insertNode(parent.parent!, parent.id, { type: parent.type });
-    draft.setCaret(createTextPosition(item.id, 0));
+    insertItemAfter(draft, parent);
     return draft.applyOperation({ op: "delete", node: node.id });
   }
   if (!isAtEnd && [node, ...listChildren(model, node)].some(({ state }) => state !== "live")) {
@@ -143,6 +141,10 @@ function splitAtSelection(draft: Draft): void {
       }).id
     : draft.splitText(from);
   draft.setCaret(createTextPosition(next, 0));
+}
+
+function insertItemAfter(draft: Draft, { id, parent, type }: PageNode): void {
+  draft.setCaret(createTextPosition(draft.insertNode(parent!, id, { type }).id, 0));
 }
 
 /** The text keeps its node, and so its warnings, its substeps and the references to it. */
