@@ -42,8 +42,29 @@ Mean encoded bytes of an action in 1,500 `nesting` histories. Time, the bytes of
 
 ## Wrong guess
 
-That neighbours and a context suffice. Most of the code decides whether a reversal was deliberate, long after the move. A next attempt could also require
-an entry that is concurrent with the reversed one, which no sequential history has.
+That neighbours and a context suffice. Most of the code decides whether a reversal was deliberate, long after the move.
+
+## Requiring a concurrent entry
+
+A second attempt lists a pair only if a node that carries exactly one end has an entry that neither covers the reversed one nor is covered by it.
+The 15 seeds are the 14 above and 41001639 (offline clocks). No variant lists a conflict in 2,000 sequential `nesting` histories.
+
+| Variant | Of 15 seeds, passing |
+| --- | --- |
+| As above | 11 |
+| A concurrent entry is required | 11 |
+| The same, and a context also covers the entries of both neighbours and their ancestors | 11 |
+| As above, but an insert writes no entry, and so is no conflict candidate | 4 |
+
+Inserts therefore need their entries. The requirement loses no seed, but does not suffice: with the third variant, seed 395 of `UndoPropertiesTest` passes
+and seed 524 still fails, as do both tests of `UncachedNodePropertiesTest`. The likely cause, not confirmed, is that a context names only nearby entries,
+so that sequential edits of two sites can look concurrent. `undoneJoinToTheParentPassesNoConcurrentSubstep` throws instead of failing its assertion.
+
+| Remaining seed | History |
+| --- | --- |
+| 10049051, 30002640 | Separated text misses a concurrent move of its host. `changed_order` names both nodes, but the rule for ancestors requires another kind. |
+| 60024293 | The undo of a join is concurrent with the undo of its host's move. The text stays at the withdrawn position, with no conflict. |
+| 11074358 | A join displaces a concurrent substep, which is listed. A concurrent outdent of that substep closes the conflict and keeps the wrong order. |
 
 ## A related attempt
 
