@@ -316,6 +316,8 @@ test("a pasted photo is on the sheet that the browser prints", async ({
   await expect(reader.getByText("Loading the picture…")).toBeVisible();
 
   for (const tab of [page, reader]) {
+    await expect(tab).toHaveTitle(/Pumps/);
+    await waitUntilSaved(tab);
     expect((await tab.pdf()).toString("latin1")).toMatch(/\/Subtype \/Image\s+\/Width 321\b/);
   }
 });

@@ -37,6 +37,12 @@ export async function placeCaret(page: Page, node: NodeId, offset?: number): Pro
 
 /** Sets the browser's selection, as a drag from `from` to `to` does. */
 export async function selectRange(page: Page, from: Position, to: Position): Promise<void> {
+  for (const { node, field } of [from, to]) {
+    await page
+      .locator(`.ProseMirror [data-${field}="${node}"]`)
+      .first()
+      .waitFor({ state: "attached" });
+  }
   await page.locator(".ProseMirror").evaluate(
     (editor, ends) => {
       const [anchor, head] = ends.map(({ node, field, offset }): [Node, number] => {

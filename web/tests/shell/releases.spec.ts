@@ -49,6 +49,7 @@ test("a release that is issued offline reads the same on another peer after late
   await first.api.setOnline(true);
   await waitForConvergence(first, second);
   const ben = await openEditor(second, "Ben", torque);
+  await expect(ben).toHaveTitle(/^\d/);
   await (await openPanel(ben, "Releases")).getByRole("button", { name: "Read" }).click();
   await expect(getSheet(ben).getByRole("heading")).toHaveText("2.1 Injectors");
   await expect(getSheet(ben)).toContainText("Torque to 55 Nm.");
@@ -149,6 +150,7 @@ test("the manual as of a time has the offline edits from before it", async ({
     await first.submitEdit("Ada", replaceTorque(torque, "60"));
   });
   const page = await openEditor(second, "Ben", torque);
+  await expect(page).toHaveTitle(/^\d/);
   const panel = await openPanel(page, "Releases");
   async function showTime(value: string) {
     await panel.getByLabel("Show the manual as of").fill(value);
