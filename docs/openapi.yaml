@@ -600,6 +600,123 @@ paths:
           description: Success
           content: { image/png: {}, image/jpeg: {}, image/gif: {}, image/webp: {}, image/svg+xml: {} }
         default: { $ref: "#/components/responses/Error" }
+  /api/v1/people:
+    get:
+      operationId: listPeople
+      summary: The people, with their roles, codes and keys
+      responses:
+        "200":
+          description: Success
+          content: { application/json: { schema: { $ref: "#/components/schemas/People" } } }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      operationId: addPerson
+      summary: Add a person, and issue their enrolment code
+      description: >-
+        `name` and `roles` are required. From the first person on, every edit needs a sign-in.
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/GrantRequest" } } }
+      responses:
+        "200":
+          description: Success
+          content: { application/json: { schema: { $ref: "#/components/schemas/SignedReply" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/people/{id}/grants:
+    post:
+      operationId: replaceGrant
+      summary: Replace the roles or the name of a person
+      parameters:
+        - { name: id, in: path, required: true, schema: { type: string } }
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/GrantRequest" } } }
+      responses:
+        "200":
+          description: Success
+          content: { application/json: { schema: { $ref: "#/components/schemas/SignedReply" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/people/{id}/codes:
+    post:
+      operationId: issueCode
+      summary: Issue an enrolment code, and cancel the person's earlier ones
+      parameters:
+        - { name: id, in: path, required: true, schema: { type: string } }
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Signer" } } }
+      responses:
+        "200":
+          description: Success
+          content: { application/json: { schema: { $ref: "#/components/schemas/SignedReply" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/credentials/{id}/cancellation:
+    post:
+      operationId: cancelCredential
+      summary: Cancel a code or key
+      parameters:
+        - { name: id, in: path, required: true, schema: { type: string } }
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Signer" } } }
+      responses:
+        "200":
+          description: Success
+          content: { application/json: { schema: { $ref: "#/components/schemas/SignedReply" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/admin-keys:
+    post:
+      operationId: issueSpareKey
+      summary: Create a spare administrator key
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Signer" } } }
+      responses:
+        "200":
+          description: Success
+          content: { application/json: { schema: { $ref: "#/components/schemas/SignedReply" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/enrolments:
+    post:
+      operationId: enrolKey
+      summary: Add or replace a person's key on this computer, and sign in
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/EnrolmentRequest" } } }
+      responses:
+        "200":
+          description: Success
+          content: { application/json: { schema: { $ref: "#/components/schemas/SignIn" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/sign-in:
+    get:
+      operationId: describeSignIn
+      summary: Whether edits need a sign-in, and the person of the request's token
+      responses:
+        "200":
+          description: Success
+          content: { application/json: { schema: { $ref: "#/components/schemas/SignInState" } } }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      operationId: signIn
+      summary: Obtain a token that edits as a person
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/SignInRequest" } } }
+      responses:
+        "200":
+          description: Success
+          content: { application/json: { schema: { $ref: "#/components/schemas/SignIn" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/sign-out:
+    post:
+      operationId: signOut
+      summary: End the sign-in of the request's token
+      responses:
+        "200":
+          description: Success
+          content: { application/json: { schema: { type: object } } }
+        default: { $ref: "#/components/responses/Error" }
   /api/v1/revocations:
     post:
       operationId: revokeDevices
@@ -1581,6 +1698,67 @@ components:
         reachable: { type: boolean, description: "It has just answered. If not, `holds` false means that it may or may not hold the edit" }
         fetching: { type: boolean, description: It still lacked some history or pictures }
         copyCount: { type: integer, description: "The known plain copies of its directory. `holds` is true only if all have confirmed; otherwise `reachable` describes one that has not" }
+    Roles: { type: array, items: { enum: [reader, author, publisher] } }
+    Signer:
+      description: An administrator key, or else the passphrase of the signed-in publisher.
+      type: object
+      properties: { adminKey: { type: string }, passphrase: { type: string } }
+    GrantRequest:
+      allOf: [{ $ref: "#/components/schemas/Signer" }]
+      properties: { name: { type: string, maxLength: 80 }, roles: { $ref: "#/components/schemas/Roles" } }
+    SignedReply:
+      description: "`code` and `adminKey` are secret, and are not stored."
+      type: object
+      required: [edit]
+      properties:
+        edit: { type: string }
+        person: { type: string }
+        code: { type: string }
+        adminKey: { type: string }
+    EnrolmentRequest:
+      type: object
+      required: [code, passphrase]
+      properties: { code: { type: string }, passphrase: { type: string, minLength: 8 } }
+    SignInRequest:
+      type: object
+      required: [person, passphrase]
+      properties: { person: { type: string }, passphrase: { type: string } }
+    SignIn:
+      type: object
+      required: [person, token]
+      properties: { person: { type: string }, token: { type: string } }
+    SignInState:
+      type: object
+      required: [isRequired]
+      properties: { isRequired: { type: boolean }, person: { $ref: "#/components/schemas/Person" } }
+    Person:
+      type: object
+      required: [id, name, roles]
+      properties: { id: { type: string }, name: { type: string }, roles: { $ref: "#/components/schemas/Roles" } }
+    ListedPerson:
+      allOf: [{ $ref: "#/components/schemas/Person" }]
+      required: [hasConcurrentGrants, isEnrolledHere, credentials]
+      properties:
+        hasConcurrentGrants: { type: boolean }
+        isEnrolledHere: { type: boolean }
+        credentials: { type: array, items: { $ref: "#/components/schemas/Credential" } }
+    Credential:
+      type: object
+      required: [id, kind, status, timeMillis, issuer]
+      properties:
+        id: { type: string }
+        kind: { enum: [admin_key, code, key] }
+        status: { enum: [active, cancelled, invalid] }
+        timeMillis: { type: integer }
+        issuer: { type: [string, "null"], description: Null for an administrator. }
+        device: { type: string }
+        deviceName: { type: string }
+    People:
+      type: object
+      required: [items, spareKeys]
+      properties:
+        items: { type: array, items: { $ref: "#/components/schemas/ListedPerson" } }
+        spareKeys: { type: array, items: { $ref: "#/components/schemas/Credential" } }
     RevocationRequest:
       type: object
       required: [adminKey, devices, lostSince]

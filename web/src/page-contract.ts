@@ -131,6 +131,7 @@ export interface Page {
   focusEditor(): void;
   /** The automatic number of the open section, such as "2.4"; called again when it changes. */
   setSectionNumber(number: string): void;
+  setEditable(isEditable: boolean): void;
   setCollaborators(collaborators: readonly Collaborator[]): void;
   setHighlights(highlights: readonly Highlight[]): void;
 }

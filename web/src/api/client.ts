@@ -38,6 +38,8 @@ export interface RequestOptions {
   headers?: Record<string, string>;
   signal?: AbortSignal;
   keepalive?: boolean;
+  /** Overrides `ApiClient.personalToken`. */
+  personalToken?: string;
   /** The reply causes no rendering, so it does not wait for a gap in the typing. */
   isSilent?: boolean;
 }
@@ -56,6 +58,9 @@ export function createRandomKey(): string {
 
 /** The typed client of one peer. It never retries; every failure but an abort is an ApiError. */
 export class ApiClient {
+  /** The token of the present sign-in, or "". */
+  personalToken = "";
+
   constructor(
     readonly token: string,
     private readonly origin = "",
@@ -70,11 +75,14 @@ export class ApiClient {
 
   /** Sends a request to `path` under /api/v1 and returns its successful response. */
   async sendRequest(method: string, path: string, options: RequestOptions = {}): Promise<Response> {
+    const { personalToken = this.personalToken } = options;
+    // A restored directory has another token, and none of the former sign-ins.
+    const token = personalToken.startsWith(this.token) ? personalToken : this.token;
     await this.identity?.verifyPeer();
     const response = await translateFailure(
       fetch(this.formatUrl(path, options.query), {
         method,
-        headers: { authorization: `Bearer ${this.token}`, ...options.headers },
+        headers: { authorization: `Bearer ${token}`, ...options.headers },
         body: options.body === undefined ? options.content : JSON.stringify(options.body),
         signal: options.signal,
         keepalive: options.keepalive,

@@ -177,6 +177,11 @@ export class SectionPage implements Page {
     if (shown !== number) void this.session.waitForRead();
   }
 
+  setEditable(isEditable: boolean): void {
+    const { view } = this.editor;
+    if (view.editable !== isEditable) view.setProps({ editable: () => isEditable });
+  }
+
   setCollaborators(collaborators: readonly Collaborator[]): void {
     const { nodes } = this.session.model;
     const describe = (all: readonly Collaborator[]) =>

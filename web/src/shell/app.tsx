@@ -5,13 +5,13 @@ import { Dialogs, Notices } from "./dialogs";
 import { Guide } from "./guide";
 import { handleGlobalKey } from "./keyboard";
 import { Outline } from "./outline/view";
-import { preferences } from "./preferences";
+import { AccountControls, ReadOnlyBanner } from "./people/account-controls";
 import { Viewer } from "./publish/viewer";
 import { PanelButtons, ReviewPanel } from "./review/panel";
 import { Search } from "./search";
 import { Splitter } from "./splitter";
 import { StatusBar } from "./status-bar";
-import { Avatar, AvatarGroup } from "./widgets/avatar";
+import { AvatarGroup } from "./widgets/avatar";
 import { Icon, IconButton } from "./widgets/icon";
 import { formatTitle } from "./wording";
 import type { Workspace } from "./workspace";
@@ -47,7 +47,6 @@ function OfflineSwitch({ workspace }: { workspace: Workspace }) {
 
 function TopBar({ workspace }: { workspace: Workspace }) {
   const { feedback, navigation } = workspace;
-  const name = preferences.name.value;
   return (
     <header class="top-bar">
       <span class="brand">
@@ -72,14 +71,7 @@ function TopBar({ workspace }: { workspace: Workspace }) {
         label="Keyboard shortcuts"
         onClick={() => feedback.openDialog({ kind: "help" })}
       />
-      <button
-        class="button quiet"
-        title="Change your name"
-        aria-label={`Change your name (${name})`}
-        onClick={() => feedback.openDialog({ kind: "name" })}
-      >
-        <Avatar name={name || "?"} />
-      </button>
+      <AccountControls workspace={workspace} />
     </header>
   );
 }
@@ -139,6 +131,7 @@ export function App({ workspace }: { workspace: Workspace }) {
         </Splitter>
         <main class="shell-main">
           <LocationBar workspace={workspace} />
+          <ReadOnlyBanner workspace={workspace} />
           <div id="page-container" class="page-container" ref={pageContainer} />
           {!view && <Notices workspace={workspace} />}
         </main>

@@ -143,6 +143,12 @@ function Dialog({ workspace, request }: { workspace: Workspace; request: DialogR
           </footer>
         </Modal>
       );
+    case "form":
+      return (
+        <Modal title={request.title} onClose={close}>
+          {request.renderContent(closeModal)}
+        </Modal>
+      );
     case "export":
       return (
         <Modal title="Print or export" onClose={close}>

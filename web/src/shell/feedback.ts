@@ -1,4 +1,5 @@
 import { signal } from "@preact/signals";
+import type { ComponentChildren } from "preact";
 import type { NodeLocation } from "../api/types";
 import type { Confirmation, Notice } from "../page-contract";
 import type { StateView } from "./publish/viewer-route";
@@ -10,6 +11,7 @@ const ACTION_ERROR_KEY = "action-error";
 export type DialogRequest =
   | { kind: "help" }
   | { kind: "name" }
+  | { kind: "form"; title: string; renderContent: (onDone: () => void) => ComponentChildren }
   | { kind: "holders"; edit: string; subject: string }
   | { kind: "export"; view: StateView }
   | { kind: "confirm"; confirmation: Confirmation; resolve: (isConfirmed: boolean) => void }

@@ -1,6 +1,7 @@
 import { effect, signal, type Signal } from "@preact/signals";
 
 export const TOKEN_KEY = "keel.token";
+export const PERSONAL_TOKEN_KEY = "keel.personalToken";
 
 function createStoredSignal(key: string): Signal<string> {
   const value = signal(localStorage.getItem(key) ?? "");
@@ -14,6 +15,7 @@ function createStoredSignal(key: string): Signal<string> {
 /** What the browser remembers for this peer's origin. The empty string stands for no value. */
 export const preferences = {
   token: createStoredSignal(TOKEN_KEY),
+  personalToken: createStoredSignal(PERSONAL_TOKEN_KEY),
   name: createStoredSignal("keel.name"),
   guideStep: createStoredSignal("keel.guideStep"),
   outlineWidth: createStoredSignal("keel.outlineWidth"),

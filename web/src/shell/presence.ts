@@ -3,9 +3,7 @@ import { createRandomKey, type ApiClient } from "../api/client";
 import type { NodeId, NodeLocation, Presence } from "../api/types";
 import type { Collaborator, Cursor } from "../page-contract";
 import { waitForTypingGap } from "../typing";
-import { preferences } from "./preferences";
 import { RefreshLoop } from "../scheduling";
-import { formatAuthor } from "./wording";
 
 const POLL_INTERVAL_MILLIS = 250;
 const HEARTBEAT_INTERVAL_MILLIS = 25_000;
@@ -40,7 +38,7 @@ function createPerson({ session, name, deviceId, path, node, anchor, head }: Pre
   const section = path.at(-1) ?? null;
   return {
     session,
-    name: formatAuthor(name),
+    name: name || "Someone",
     color: getColor(name),
     section,
     cursor,
@@ -69,6 +67,7 @@ export class PresenceTracker {
 
   constructor(
     private readonly api: ApiClient,
+    private readonly name: ReadonlySignal<string>,
     section: ReadonlySignal<NodeLocation | null>,
   ) {
     this.path = computed(() => {
@@ -76,11 +75,7 @@ export class PresenceTracker {
       return nodes.map(({ id }) => id).slice(-MAX_PATH_LENGTH);
     });
     const announcement = computed(() =>
-      JSON.stringify([
-        preferences.name.value,
-        this.path.value,
-        this.hasNeighbor() && this.cursor.value,
-      ]),
+      JSON.stringify([this.name.value, this.path.value, this.hasNeighbor() && this.cursor.value]),
     );
     announcement.subscribe(() => this.announce());
     setInterval(() => this.announce(), HEARTBEAT_INTERVAL_MILLIS);
@@ -108,7 +103,7 @@ export class PresenceTracker {
 
   private async publish(path: NodeId[]): Promise<void> {
     const { session } = this;
-    const name = preferences.name.value;
+    const name = this.name.value;
     const body = { session, sequence: ++this.sequence, name, path, ...this.cursor.value };
     await this.api.requestJson("PUT", "/presence", { body, keepalive: path.length === 0 });
   }

@@ -1,3 +1,4 @@
+import { signal } from "@preact/signals";
 import { ApiError } from "../api/client";
 import type { EditOrigin } from "../api/types";
 import { formatWords } from "../page/model/vocabulary";
@@ -89,8 +90,17 @@ export function formatCount(count: number, singular: string, plural = `${singula
   return `${count.toLocaleString("en")} ${count === 1 ? singular : plural}`;
 }
 
+/** Set if the manual has people, whose edits name a device by the start of its id. */
+export const authorContext = signal<{ devices: { id: string; name: string }[] } | null>(null);
+
+/** Names the device of a verified `author`. In a manual with people, marks any other author. */
 export function formatAuthor(author: string | null | undefined): string {
-  return author || "Someone";
+  if (!author) return "Someone";
+  if (!authorContext.value || author.endsWith("(unverified)")) return author;
+  const [, name, device] = /^(.*) \(verified on (\w+)\)$/.exec(author) ?? [];
+  if (!device) return `${author} (unverified)`;
+  const deviceName = authorContext.value.devices.find(({ id }) => id.startsWith(device))?.name;
+  return `${name} (verified on ${deviceName || device})`;
 }
 
 export function formatNames(names: readonly string[]): string {

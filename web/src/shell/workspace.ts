@@ -6,11 +6,11 @@ import { PRESENT_STATE } from "../api/release-types";
 import { measureDeletion, MIN_CONFIRMED_NODE_COUNT, type DeletionSize } from "../deletion-size";
 import { mountPage } from "../page";
 import type { Page, PageHost, SaveState } from "../page-contract";
+import { Account } from "./account";
 import { CommandBases, type CommandBase } from "./command-base";
 import { Feedback } from "./feedback";
 import { formatLink, Navigation } from "./navigation";
 import { PeerMonitor } from "./peer-monitor";
-import { preferences } from "./preferences";
 import { PresenceTracker } from "./presence";
 import type { ConflictFilter } from "./review/conflict-list";
 import { enablePrinting } from "./publish/printing";
@@ -26,6 +26,7 @@ export type PanelName =
 /** The state of one tab, which the components render, and the host of its page. */
 export class Workspace {
   readonly events: EventStream;
+  readonly account: Account;
   readonly bases: CommandBases;
   readonly feedback = new Feedback();
   readonly navigation: Navigation;
@@ -66,6 +67,7 @@ export class Workspace {
     status: PeerStatus,
   ) {
     this.events = new EventStream(api);
+    this.account = new Account(api, this.events, () => this.page!.waitUntilSaved());
     this.bases = new CommandBases(api, this.events);
     this.monitor = new PeerMonitor(api, this.events, status, {
       onNewLink: () => this.presence.announce(),
@@ -73,7 +75,7 @@ export class Workspace {
     });
     this.status = this.monitor.status;
     this.navigation = new Navigation(api, this.events, this.feedback);
-    this.presence = new PresenceTracker(api, this.navigation.section);
+    this.presence = new PresenceTracker(api, this.account.name, this.navigation.section);
     this.events.subscribe({
       onEdit: () => this.conflictLoop.requestRefresh(),
       onReset: () => {
@@ -90,7 +92,10 @@ export class Workspace {
       const { unsavedCount } = (isExpired ? this.shellSaveState : this.saveState).value;
       if (unsavedCount > 0) event.preventDefault();
     });
-    if (preferences.name.value === "") this.feedback.openDialog({ kind: "name" });
+    const needsName = computed(
+      () => this.account.state.value?.isRequired === false && this.account.name.value === "",
+    );
+    needsName.subscribe((value) => value && this.feedback.openDialog({ kind: "name" }));
   }
 
   get isSavingStalled(): boolean {
@@ -102,6 +107,7 @@ export class Workspace {
   attachPage(container: HTMLElement): void {
     const page = mountPage(container, this.createPageHost());
     this.page = page;
+    this.account.canEdit.subscribe((canEdit) => page.setEditable(canEdit));
     effect(() => page.setCollaborators(this.presence.people.value));
     this.navigation.attachPage(page);
     enablePrinting(this);
@@ -113,7 +119,7 @@ export class Workspace {
     // Earlier typing must be among the own edits, or the command would conflict with it.
     const version = this.page!.waitUntilSaved().then(() => base.formatVersion());
     const reply = await this.trackSave(async () =>
-      this.api.submitEdit(preferences.name.value, operations, key, await version),
+      this.api.submitEdit(this.account.name.value, operations, key, await version),
     );
     this.recordEdit(reply.edit);
     return reply;
@@ -127,7 +133,7 @@ export class Workspace {
 
   /** Saves a replacement or a revert, and offers its undo in a notice with `message`. */
   async submitBulkEdit(path: string, fields: object, message: string): Promise<void> {
-    const body = { ...fields, author: preferences.name.value };
+    const body = { ...fields, author: this.account.name.value };
     const headers = { "idempotency-key": createRandomKey() };
     const { edit, skipped = [] } = await this.trackSave(() =>
       this.api.requestJson<EditReply>("POST", path, { body, headers }).catch((error: unknown) => {
@@ -220,7 +226,7 @@ export class Workspace {
       api: this.api,
       events: this.events,
       device: this.status.value,
-      getAuthor: () => preferences.name.value,
+      getAuthor: () => this.account.name.value,
       navigateTo: (node) => this.navigation.navigateTo(node),
       trackCommand: (command) => {
         this.waitingCommandCount.value++;

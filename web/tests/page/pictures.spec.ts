@@ -311,7 +311,8 @@ test("a pasted photo is on the sheet that the browser prints", async ({
   await waitUntilSaved(page);
   // This page has never shown the picture, so the browser has not decoded it.
   const reader = await openEditor(peer, "Ben", await peer.findNodeId("Valves"));
-  await reader.route("**/blobs/*", (route) => route.abort());
+  // A failed request would make the editor verify its peer again, and print no export meanwhile.
+  await reader.route("**/blobs/*", () => {});
   await reader.getByRole("treeitem", { name: "1.1 Pumps" }).click();
   await expect(reader.getByText("Loading the picture…")).toBeVisible();
 

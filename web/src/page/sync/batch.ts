@@ -118,6 +118,7 @@ export function addTextAlias(aliases: Aliases, first: Intent, page: PageReply): 
 function canJoinBatch(intent: Intent, first: Intent, localIds: Set<string>) {
   return (
     intent.group === first.group &&
+    intent.personalToken === first.personalToken &&
     intent.sharedMillis === first.sharedMillis &&
     // The peer refuses a join if others have separated its nodes, and nothing else may be lost then.
     [first, intent].every(({ kind }) => !["table", "undo", "joinText"].includes(kind)) &&

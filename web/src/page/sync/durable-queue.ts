@@ -46,6 +46,7 @@ export class DurableQueue {
     const sharedMillis = stored.savedMillis ?? Date.now();
     for (const intent of intents) {
       intent.author ??= stored.author;
+      intent.personalToken ??= "";
       intent.sharedMillis ??= sharedMillis;
     }
     if (stored.batch) intents[0]!.batch = stored.batch;

@@ -88,6 +88,8 @@ export type Intent = Change & {
   sharedMillis?: number;
   /** Present on an intent from another tab. */
   author?: string;
+  /** The sign-in under which it was queued, or "". Absent in the queue of an earlier release. */
+  personalToken?: string;
   /** The request that another tab had made of this intent and the next ones. */
   batch?: Batch;
 };

@@ -102,6 +102,8 @@ function joinTypedText(intents: Intent[]): string {
 }
 
 function describeRefusal(intent: Intent, { code, message }: ApiError): string {
+  if (code === "sign_in_required") return "That was not saved: sign in to edit.";
+  if (code === "role_required") return `That was not saved: ${message}.`;
   if (code === "expired") {
     return "A change from over a day ago was never confirmed. Check whether the page has it.";
   }

@@ -117,12 +117,16 @@ export class PageSession {
   listUnsentIntents(): Intent[] {
     return this.queue.intents
       .slice(this.queue.batch?.intentCount ?? 0)
-      .filter(({ sharedMillis }) => sharedMillis === undefined);
+      .filter(
+        ({ sharedMillis, personalToken }) =>
+          sharedMillis === undefined && personalToken === this.api.personalToken,
+      );
   }
 
   addIntent(intent: Intent): void {
     // An undo can take several requests, and only this tab can make them.
     if (intent.kind !== "undo") intent.idempotencyKey ??= createRandomKey();
+    intent.personalToken ??= this.api.personalToken;
     this.baseVersions.assignVersion(this.model, intent);
     this.queue.intents.push(intent);
     applyIntent(this.model, intent);
@@ -295,7 +299,17 @@ export class PageSession {
     // A refusal changed nothing, so after a race the same intents can be sent as a new edit.
     const isRace = outcome instanceof ApiError && this.isLostRace(outcome, intents[0]!);
     const isPostponed = outcome instanceof ApiError && outcome.isRetryable;
-    const count = batch && !isRace && !isPostponed ? batch.intentCount : 0;
+    let count = batch && !isRace && !isPostponed ? batch.intentCount : 0;
+    // The peer would also refuse the rest of that person's text, which one notice shows whole.
+    if (outcome instanceof ApiError && outcome.status === 403) {
+      const { personalToken } = intents[0]!;
+      while (
+        count < intents.length &&
+        intents[count]!.personalToken === personalToken &&
+        !intents[count]!.batch
+      )
+        count++;
+    }
     const finished =
       outcome === EXPIRED ? this.removeWithDependents(count) : intents.splice(0, count);
     if (isRace) delete intents[0]!.batch;
@@ -368,6 +382,7 @@ export class PageSession {
     const options = {
       body: { author: this.queue.intents[0]!.author ?? this.queue.author, ...body },
       headers: { "idempotency-key": idempotencyKey },
+      personalToken: this.queue.intents[0]!.personalToken,
       isSilent: true,
     };
     return this.retryRequest(

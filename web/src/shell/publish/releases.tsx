@@ -1,7 +1,6 @@
 import { useState } from "preact/hooks";
 import { PRESENT_STATE, type ManualState, type Release } from "../../api/release-types";
 import { EmptyState, QueryStatus } from "../review/parts";
-import { preferences } from "../preferences";
 import { describeError, formatCount, formatOrigin } from "../wording";
 import type { Workspace } from "../workspace";
 import { useReleases } from "./states";
@@ -49,7 +48,7 @@ function ReleaseForm({ workspace }: { workspace: Workspace }) {
     if (workspace.saveState.value.unsavedCount > 0) {
       return setError("Your latest changes are not saved yet. Issue the release once they are.");
     }
-    const body = { name, author: preferences.name.value };
+    const body = { name, author: workspace.account.name.value };
     // An automatic retry could release a later state than the one that the user confirmed.
     await workspace.api.requestJson("POST", "/releases", { body });
     workspace.savedEditCount.value++;

@@ -2,7 +2,6 @@ import { useState } from "preact/hooks";
 import { createRandomKey } from "../../api/client";
 import type { HistoryItem, ItemPage, NodeId } from "../../api/types";
 import { flattenScripts } from "../../page/clipboard/scripts";
-import { preferences } from "../preferences";
 import { useQuery } from "../use-query";
 import { describeType, formatAuthor, formatOrigin, formatTime, formatTitle } from "../wording";
 import type { Workspace } from "../workspace";
@@ -80,7 +79,7 @@ function Timeline({ workspace, node }: { workspace: Workspace; node: NodeId }) {
   const [page, current, [location]] = result.value;
 
   async function revertNode(edit: string, fields?: string[]) {
-    const body = { edit, author: preferences.name.value, fields };
+    const body = { edit, author: workspace.account.name.value, fields };
     const headers = { "idempotency-key": createRandomKey() };
     const reply = await workspace.trackSave(() =>
       api.requestJson<{ edit: string | null }>("POST", `/nodes/${node}/revert`, { body, headers }),

@@ -1,4 +1,5 @@
 import { ComputerList } from "../devices";
+import { RoleList } from "../people/role-list";
 import { useQuery } from "../use-query";
 import { Avatar } from "../widgets/avatar";
 import { formatTitle } from "../wording";
@@ -44,6 +45,7 @@ export function PeopleList({ workspace }: { workspace: Workspace }) {
         </ul>
       </section>
       <ComputerList workspace={workspace} />
+      <RoleList workspace={workspace} />
     </>
   );
 }

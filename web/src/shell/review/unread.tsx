@@ -12,10 +12,10 @@ const PAGE_NODE_LIMIT = 400;
 const GAP_POLL_INTERVAL_MILLIS = 2000;
 
 function loadChanges(
-  { api }: Workspace,
+  { api, account }: Workspace,
   parameters: Record<string, string | number | undefined>,
 ): Promise<UnreadPage> {
-  const query = { reader: preferences.name.value, ...parameters };
+  const query = { reader: account.name.value, ...parameters };
   return api.requestJson<UnreadPage>("GET", "/changes", { query });
 }
 
@@ -73,7 +73,7 @@ function OwnEdits({
   page: UnreadPage;
   isFirstPage: boolean;
 }) {
-  const by = preferences.name.value;
+  const by = workspace.account.name.value;
   const { value } = useQuery(
     workspace,
     () =>
@@ -152,7 +152,7 @@ export function UnreadChanges({ workspace }: { workspace: Workspace }) {
   const result = useQuery(
     workspace,
     () => loadChanges(workspace, { cursor: cursors.at(-1), listing }),
-    [position, preferences.name.value, workspace.monitor.offlineEndMillis.value],
+    [position, workspace.account.name.value, workspace.monitor.offlineEndMillis.value],
     ({ editCount }) => editCount === 0,
   );
   const page = result.value;
@@ -168,7 +168,7 @@ export function UnreadChanges({ workspace }: { workspace: Workspace }) {
   if (!page) return <QueryStatus result={result} />;
 
   const markAsRead = async () => {
-    const body = { reader: preferences.name.value, readToken: page.readToken };
+    const body = { reader: workspace.account.name.value, readToken: page.readToken };
     await workspace.api.requestJson("POST", "/changes/read", { body });
     preferences.unreadOfflinePeriod.value = "";
     setPosition({ cursors: [] });

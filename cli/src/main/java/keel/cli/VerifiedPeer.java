@@ -56,7 +56,10 @@ final class VerifiedPeer {
   /** Returns an unsent request with the token; {@code path} is relative to {@code /api/v1}. */
   HttpURLConnection createRequest(String path) throws IOException {
     HttpURLConnection connection = openConnection(Router.API_PREFIX + path, READ_TIMEOUT);
-    connection.setRequestProperty("Authorization", "Bearer " + endpoint.token());
+    // The token of a sign-in on another peer is not sent.
+    String personalToken = System.getenv().getOrDefault("KEEL_TOKEN", "").strip();
+    String token = personalToken.startsWith(endpoint.token()) ? personalToken : endpoint.token();
+    connection.setRequestProperty("Authorization", "Bearer " + token);
     return connection;
   }
 

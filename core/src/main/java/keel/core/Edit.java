@@ -79,8 +79,16 @@ public record Edit(
     return new Id(site, lastCounter);
   }
 
-  /** Returns the name that the client gave, or the empty string. */
+  /** Returns the author as listings show it. */
   public String getAuthor() {
+    return getAttribution().formatLabel();
+  }
+
+  public Attribution getAttribution() {
+    return Attribution.parse(getEncodedAuthor());
+  }
+
+  public String getEncodedAuthor() {
     return new ByteReader(bytes, authorOffset, bytes.length).readString();
   }
 

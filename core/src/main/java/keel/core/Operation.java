@@ -169,6 +169,9 @@ public sealed interface Operation {
       byte[] content)
       implements Operation {}
 
+  /** Adds signed statements to the manual. No undo or revert removes them. */
+  record RecordStatements(List<String> statements) implements Operation {}
+
   /**
    * Lists two edits of one request as a conflict on the first of {@code nodes}. It is refused if
    * one of them already has that mark. Only a peer makes it.

@@ -14,8 +14,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import keel.core.Attribution;
 import keel.core.Blob;
 import keel.core.Id;
+import keel.core.InvalidOperationException;
 import keel.core.NodeContent;
 import keel.core.document.BlobReferences;
 import keel.formats.importer.ImportedManual;
@@ -33,6 +35,7 @@ import keel.peer.link.Exclusion;
 import keel.peer.link.Invitation;
 import keel.peer.link.NettyTransport;
 import keel.peer.past.ReleasePictures;
+import keel.peer.people.People;
 import keel.peer.sync.Synchronizer;
 import keel.replication.PeerAddress;
 import keel.replication.ReplicationStatus;
@@ -135,6 +138,18 @@ public final class Manuals {
     return edit;
   }
 
+  /** Only a running peer checks a sign-in. */
+  private static String authorizeOfflineEdit(Replica replica, String author) {
+    if (new People(replica.getManifest().manualId())
+        .withStatements(replica.getDocument().listStatements())
+        .hasGrants()) {
+      throw new InvalidOperationException(
+          InvalidOperationException.Code.BAD_REQUEST,
+          "this manual needs a signed-in author; start the peer with `keel serve`, and put the token of `keel sign-in` in KEEL_TOKEN");
+    }
+    return Attribution.encodeUnverified(author);
+  }
+
   /**
    * Inserts {@code subtrees} as one durable edit, with the pictures of {@code manuals}, and returns
    * the edit's id. A refused edit leaves no picture.
@@ -161,7 +176,7 @@ public final class Manuals {
                         threads,
                         () ->
                             replica.submitEdit(
-                                author,
+                                authorizeOfflineEdit(replica, author),
                                 target.createOperations(replica.getDocument(), subtrees),
                                 null))
                     .edit());

@@ -17,6 +17,7 @@ import java.util.function.Supplier;
 import keel.peer.access.AccessControl;
 import keel.peer.api.Api;
 import keel.peer.api.context.ApiContext;
+import keel.peer.api.context.Authorizer;
 import keel.peer.api.context.NetworkControl;
 import keel.peer.api.events.EventStream;
 import keel.peer.api.metrics.EditMetrics;
@@ -335,6 +336,7 @@ public final class Peer implements AutoCloseable {
         new ApiContext(
             opened,
             links,
+            new Authorizer(opened, new DataDirectory(options.dataDirectory())),
             links.attachReplica(opened, states),
             states,
             stream,

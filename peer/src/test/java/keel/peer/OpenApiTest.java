@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.BufferedReader;
 import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.charset.StandardCharsets;
@@ -77,6 +78,7 @@ class OpenApiTest {
         assertThat(client.listViolations("ExportedLine", line)).isEmpty();
       }
       revokeOtherDevice(client, key);
+      callPeopleRoutes(client, first, key);
       assertThat(client.listUnusedRoutes()).isEmpty();
     }
   }
@@ -208,6 +210,39 @@ class OpenApiTest {
     client.checkResponse("POST /api/v1/blobs", stored);
     String hash = PeerFixture.parseJson(stored.body()).get("sha256").asText();
     assertThat(client.sendRequest("GET /api/v1/blobs/{id}", hash, null).body()).isEqualTo("<svg/>");
+  }
+
+  private static void callPeopleRoutes(OpenApiClient client, PeerFixture peer, AdminKey key)
+      throws Exception {
+    String signer = "{'adminKey':'" + key.encode() + "'";
+    String person =
+        client
+            .callApi("POST /people", "", signer + ",'name':'Ada','roles':['reader']}")
+            .get("person")
+            .asText();
+    client.callApi("POST /people/{id}/grants", person, signer + ",'roles':['author']}");
+    JsonNode code = client.callApi("POST /people/{id}/codes", person, signer + "}").get("code");
+    client.callApi("POST /enrolments", "", "{'passphrase':'12345678','code':" + code + "}");
+    String token =
+        client
+            .callApi("POST /sign-in", "", "{'passphrase':'12345678','person':'" + person + "'}")
+            .get("token")
+            .asText();
+    for (String route : List.of("GET /sign-in", "POST /sign-out")) {
+      String[] parts = route.split(" ", -1);
+      HttpResponse<String> response =
+          PeerFixture.CLIENT.send(
+              peer.createRequest(parts[1])
+                  .setHeader("Authorization", "Bearer " + token)
+                  .method(parts[0], BodyPublishers.noBody())
+                  .build(),
+              BodyHandlers.ofString());
+      assertThat(response.statusCode()).isEqualTo(200);
+      client.checkResponse(route.replace(" /", " /api/v1/"), response);
+    }
+    client.callApi("POST /admin-keys", "", signer + "}");
+    String spareId = client.callApi("GET /people", "", null).at("/spareKeys/0/id").asText();
+    client.callApi("POST /credentials/{id}/cancellation", spareId, signer + "}");
   }
 
   private static void revokeOtherDevice(OpenApiClient client, AdminKey key) throws Exception {

@@ -120,6 +120,7 @@ class ArchitectureTest {
         "context",
         "presentation",
         "admin",
+        "people",
         "edit",
         "page",
         "read",

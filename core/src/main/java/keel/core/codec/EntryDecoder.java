@@ -136,6 +136,7 @@ abstract class EntryDecoder {
       case SPLIT -> new Entry.SplitMarker(id, readId(), readId());
       case REPETITION -> new Entry.Repetition(id, readId(), readId());
       case RETRACTION -> new Entry.Retraction(id, readId());
+      case STATEMENT -> new Entry.Statement(id, readContent());
       case RELEASE -> readRelease(id);
       case CHOICE -> new Entry.Choice(id, readTimestamp(id), readLong(), readOutcome());
       case DISMISSAL -> new Entry.Dismissal(id, readLong());

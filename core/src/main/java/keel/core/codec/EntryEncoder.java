@@ -199,6 +199,7 @@ abstract class EntryEncoder {
         writeId(repetition.secondEdit());
       }
       case RETRACTION -> writeId(((Entry.Retraction) entry).origin());
+      case STATEMENT -> writeContent(((Entry.Statement) entry).content());
       case RELEASE -> writeRelease((Entry.ReleaseMarker) entry);
       case CHOICE -> writeChoice((Entry.Choice) entry);
       case DISMISSAL -> writeLong(((Entry.Dismissal) entry).fingerprint());

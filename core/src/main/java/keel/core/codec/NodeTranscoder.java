@@ -230,6 +230,7 @@ final class NodeTranscoder {
       case KEEP ->
           fields.copyIds(otherIds, fields.copyId(otherIds, id) == PackedIds.NONE ? 2 : 0, id);
       case JOIN -> fields.copyIds(otherIds, 4, id);
+      case STATEMENT -> fields.copyString();
       case RELEASE -> {
         fields.copyString();
         fields.copyString();

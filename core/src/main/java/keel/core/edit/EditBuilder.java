@@ -238,6 +238,11 @@ public final class EditBuilder {
           conflicts.resolveConflict(resolve.conflict(), resolve.side());
       case Operation.ResolveText resolve -> conflicts.resolveText(resolve);
       case Operation.MarkRepetition mark -> conflicts.markRepetition(mark);
+      case Operation.RecordStatements(List<String> statements) ->
+          statements.forEach(
+              each ->
+                  edit.insertEntry(
+                      workspace.summary().rootId, new Entry.Statement(edit.createId(), each)));
       case Operation.IssueRelease release -> issueRelease(release, author);
       case Operation.Undo undo -> undoEdit(undo.edit(), author);
       case Operation.Revert revert -> revertEdits(revert);

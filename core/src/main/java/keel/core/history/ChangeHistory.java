@@ -53,7 +53,7 @@ public final class ChangeHistory {
             replayed -> resolveInTree(replayed, tree),
             edit -> {
               boolean isRead = mark.version().contains(edit.getId());
-              hasUnreadEdit[0] |= !isRead && !edit.getAuthor().equals(reader);
+              hasUnreadEdit[0] |= !isRead && !edit.getAttribution().name().equals(reader);
               return isRead || !hasUnreadEdit[0];
             });
     List<Change> changes = ChangeFinder.listChanges(before, current, List.of(node));

@@ -405,7 +405,9 @@ public final class EditSubjects {
 
     @Override
     public void insertEntry(long node, Entry entry) {
-      if (createdIds.contains(node) || entry.kind() == EntryKind.RELEASE) {
+      if (createdIds.contains(node)
+          || entry.kind() == EntryKind.RELEASE
+          || entry.kind() == EntryKind.STATEMENT) {
         return;
       }
       namedIds.add(node);

@@ -220,7 +220,8 @@ public final class PastTree extends NodeSource {
     private final Long2ObjectMap<LongSet> insertedIdsByNode;
 
     Recorder(Edit edit, Long2ObjectMap<LongSet> insertedIdsByNode) {
-      isKnown = mark.version().contains(edit.getId()) || edit.getAuthor().equals(reader);
+      isKnown =
+          mark.version().contains(edit.getId()) || edit.getAttribution().name().equals(reader);
       this.insertedIdsByNode = insertedIdsByNode;
     }
 

@@ -5,6 +5,7 @@ import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Collectors;
+import keel.core.Attribution;
 import keel.core.Edit;
 import keel.core.Id;
 import keel.core.InvalidOperationException;
@@ -33,7 +34,7 @@ public final class Releases {
                     new Release(
                         sites.unpack(marker.id()),
                         marker.name(),
-                        marker.author(),
+                        Attribution.parse(marker.author()).formatLabel(),
                         marker.timeMillis(),
                         marker.versionDigest(),
                         marker.sha256(),
@@ -133,7 +134,7 @@ public final class Releases {
   }
 
   /** Returns the form in which names that look alike are equal. */
-  private static String normalizeName(String name) {
+  public static String normalizeName(String name) {
     return Normalizer.normalize(name, Normalizer.Form.NFC).replaceAll("\\p{Zs}+", " ").strip();
   }
 

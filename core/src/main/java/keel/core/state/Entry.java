@@ -345,6 +345,14 @@ public sealed interface Entry {
     }
   }
 
+  /** A signed statement of the root, which the core does not interpret. It is never removed. */
+  record Statement(long id, String content) implements Entry {
+    @Override
+    public EntryKind kind() {
+      return EntryKind.STATEMENT;
+    }
+  }
+
   /** Closes the conflict with {@code fingerprint}. */
   record Dismissal(long id, long fingerprint) implements Entry {
     @Override

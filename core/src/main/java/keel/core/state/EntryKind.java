@@ -34,6 +34,7 @@ public enum EntryKind {
   CROSSING,
   CROSSING_CONTEXT,
   CHOICE,
+  STATEMENT,
   /** Held in a {@link Text}, not in the entry array. It stays last: its ordinal is not stored. */
   CHARACTER;
 

@@ -29,6 +29,7 @@ import keel.core.conflict.JoinedChildren;
 import keel.core.conflict.UnseenCrossings;
 import keel.core.history.Releases;
 import keel.core.paragraph.NodeViews;
+import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.KeyRange;
 import keel.core.state.Node;
@@ -286,6 +287,13 @@ public abstract class StateView implements DocumentView {
 
   public final Releases getReleases() {
     return new Releases(lookUp(getRootId()), header.sites);
+  }
+
+  /** Returns the signed statements of the manual. */
+  public final List<String> listStatements() {
+    return lookUp(getRootId()).<Entry.Statement>getList(EntryKind.STATEMENT).stream()
+        .map(Entry.Statement::content)
+        .toList();
   }
 
   @Override

@@ -6,7 +6,7 @@ import java.io.IOException;
 public final class AccessException extends IOException {
   private static final long serialVersionUID = 1;
 
-  AccessException(String message) {
+  public AccessException(String message) {
     super(message);
   }
 }

@@ -142,7 +142,7 @@ final class AccessState {
     secrets.put(hash, newSecret);
     Revocation revocation =
         Revocation.sign(request.key(), hash, retiredHashes, allRevoked, retained);
-    if (!AdminKey.verifyMessage(manualId, revocation.signedMessage())) {
+    if (!SigningKey.verifyMessage(manualId, revocation.signedMessage())) {
       throw new AccessException(
           "the key is not the administrator key of the manual " + manualId + "; nothing changed");
     }
@@ -190,7 +190,7 @@ final class AccessState {
     for (byte[] message : Encodings.readSet(reader, Encodings::readField)) {
       Revocation received = Revocation.decode(message);
       if (merged.stream().noneMatch(known -> known.coversSecret(received.secretHash()))) {
-        if (!isTrusted && !AdminKey.verifyMessage(manualId, message)) {
+        if (!isTrusted && !SigningKey.verifyMessage(manualId, message)) {
           throw new MalformedDataException("a revocation lacks the administrator's signature");
         }
         merged.removeIf(known -> received.coversSecret(known.secretHash()));

@@ -17,11 +17,11 @@ import keel.core.MalformedDataException;
 import keel.peer.link.DeviceId;
 
 /** The elements that this package's formats share. Longs are little-endian. */
-final class Encodings {
+public final class Encodings {
   private Encodings() {}
 
   /** Returns the first 128 bits of the SHA-256 of {@code bytes}. */
-  static UUID computeHash(byte[] bytes) {
+  public static UUID computeHash(byte[] bytes) {
     try {
       ByteBuffer hash = ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(bytes));
       return new UUID(hash.getLong(), hash.getLong());
@@ -31,41 +31,41 @@ final class Encodings {
   }
 
   /** A field is a varint length and the content. */
-  static void writeField(ByteWriter writer, byte[] content) {
+  public static void writeField(ByteWriter writer, byte[] content) {
     writer.writeVarint(content.length);
     writer.writeBytes(content);
   }
 
-  static byte[] readField(ByteReader reader) {
+  public static byte[] readField(ByteReader reader) {
     return reader.readBytes(reader.readCount());
   }
 
-  static void writeUuid(ByteWriter writer, UUID value) {
+  public static void writeUuid(ByteWriter writer, UUID value) {
     writer.writeLong(value.getMostSignificantBits());
     writer.writeLong(value.getLeastSignificantBits());
   }
 
-  static UUID readUuid(ByteReader reader) {
+  public static UUID readUuid(ByteReader reader) {
     return new UUID(reader.readLong(), reader.readLong());
   }
 
-  static void writeDevice(ByteWriter writer, DeviceId device) {
+  public static void writeDevice(ByteWriter writer, DeviceId device) {
     writer.writeLong(device.high());
     writer.writeLong(device.low());
   }
 
-  static DeviceId readDevice(ByteReader reader) {
+  public static DeviceId readDevice(ByteReader reader) {
     return new DeviceId(reader.readLong(), reader.readLong());
   }
 
   /** A set is a varint count and the elements, in any order. */
-  static <T> void writeSet(
+  public static <T> void writeSet(
       ByteWriter writer, Collection<T> elements, BiConsumer<ByteWriter, T> encoder) {
     writer.writeVarint(elements.size());
     elements.forEach(element -> encoder.accept(writer, element));
   }
 
-  static <T> Set<T> readSet(ByteReader reader, Function<ByteReader, T> decoder) {
+  public static <T> Set<T> readSet(ByteReader reader, Function<ByteReader, T> decoder) {
     Set<T> elements = new HashSet<>();
     for (int remaining = reader.readCount(); remaining > 0; remaining--) {
       elements.add(decoder.apply(reader));
@@ -74,7 +74,7 @@ final class Encodings {
   }
 
   /** Returns {@code content} followed by its CRC-32C as a long. */
-  static byte[] appendChecksum(byte[] content) {
+  public static byte[] appendChecksum(byte[] content) {
     CRC32C checksum = new CRC32C();
     checksum.update(content);
     ByteWriter writer = new ByteWriter(content.length + Long.BYTES);
@@ -84,7 +84,7 @@ final class Encodings {
   }
 
   /** Reverses {@link #appendChecksum}; throws {@link MalformedDataException} on a mismatch. */
-  static byte[] removeChecksum(byte[] bytes) {
+  public static byte[] removeChecksum(byte[] bytes) {
     byte[] content = Arrays.copyOf(bytes, Math.max(0, bytes.length - Long.BYTES));
     if (!Arrays.equals(appendChecksum(content), bytes)) {
       throw new MalformedDataException("wrong checksum");

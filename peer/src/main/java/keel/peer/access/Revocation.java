@@ -42,12 +42,12 @@ record Revocation(
     Encodings.writeSet(writer, retiredSecretHashes, Encodings::writeUuid);
     Encodings.writeSet(writer, revokedDevices, Encodings::writeDevice);
     Encodings.writeSet(writer, retainedDevices, Encodings::writeDevice);
-    return decode(key.signMessage(writer.toByteArray()));
+    return decode(key.signingKey().signMessage(writer.toByteArray()));
   }
 
   /** Does not verify the signature. */
   static Revocation decode(byte[] signedMessage) {
-    ByteReader reader = new ByteReader(AdminKey.readMessage(signedMessage));
+    ByteReader reader = new ByteReader(SigningKey.readMessage(signedMessage));
     if (reader.readLong() != MAGIC) {
       throw new MalformedDataException("a revocation has a wrong magic number");
     }

@@ -19,6 +19,7 @@ import keel.peer.api.edit.EditVisibilityResource;
 import keel.peer.api.edit.ImportResource;
 import keel.peer.api.edit.TableEditResource;
 import keel.peer.api.editor.EditorApi;
+import keel.peer.api.people.PeopleApi;
 import keel.peer.api.presentation.PresentationQueries;
 import keel.peer.api.read.AnchorResource;
 import keel.peer.api.read.ExportResource;
@@ -74,6 +75,7 @@ public final class Api {
     router.addRoute(POST, "/revocations", devices::revokeDevices);
     ReviewApi.addRoutes(router, context, queries, new DataDirectory(dataDirectory));
     ReleaseApi.addRoutes(router, context, queries);
+    PeopleApi.addRoutes(router, context, new DataDirectory(dataDirectory));
     EditorApi.addRoutes(router, context, queries);
     return router;
   }

@@ -42,7 +42,8 @@ public final class AccessGuard {
       throw createForbidden("forbidden_origin", "Origin", origin);
     }
     if (Router.requiresToken(exchange.getPath())
-        && !hasToken(exchange.getHeader("authorization"))) {
+        && !MessageDigest.isEqual(
+            token, splitToken(exchange)[0].getBytes(StandardCharsets.UTF_8))) {
       exchange.setReplyHeader("www-authenticate", "Bearer");
       throw new HttpException(
           HttpResponseStatus.UNAUTHORIZED,
@@ -51,12 +52,22 @@ public final class AccessGuard {
     }
   }
 
-  private boolean hasToken(@Nullable String authorization) {
-    return authorization != null
-        && authorization.regionMatches(true, 0, BEARER, 0, BEARER.length())
-        && MessageDigest.isEqual(
-            token,
-            authorization.substring(BEARER.length()).trim().getBytes(StandardCharsets.UTF_8));
+  /** A person's token is that of the directory, a full stop, and the secret of their sign-in. */
+  public static String formatPersonalToken(Exchange exchange, String secret) {
+    return splitToken(exchange)[0] + "." + secret;
+  }
+
+  /** Returns null unless {@code exchange} has a person's token. */
+  public static @Nullable String findSignInSecret(Exchange exchange) {
+    String[] parts = splitToken(exchange);
+    return parts.length > 1 ? parts[1] : null;
+  }
+
+  private static String[] splitToken(Exchange exchange) {
+    String header = exchange.getHeader("authorization");
+    return header != null && header.regionMatches(true, 0, BEARER, 0, BEARER.length())
+        ? header.substring(BEARER.length()).trim().split("\\.", 2)
+        : new String[] {""};
   }
 
   private boolean isOwnOrigin(String origin, String host, InetAddress local) {

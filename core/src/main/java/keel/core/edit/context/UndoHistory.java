@@ -44,7 +44,7 @@ public final class UndoHistory {
 
   /** Records an edit once it is committed. */
   public void addEdit(Edit edit, byte[] inverses) {
-    setAuthor(new Id(edit.site(), edit.firstCounter()), edit.getAuthor());
+    setAuthor(new Id(edit.site(), edit.firstCounter()), edit.getEncodedAuthor());
     addInverses(edit.getId(), inverses);
   }
 

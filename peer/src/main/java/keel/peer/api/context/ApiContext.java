@@ -16,6 +16,7 @@ import keel.storage.Replica;
 public record ApiContext(
     Replica replica,
     NetworkControl network,
+    Authorizer authorizer,
     BlobService blobs,
     PastStates pastStates,
     EventStream events,

@@ -8,6 +8,7 @@ import keel.formats.picture.PictureType;
 import keel.peer.api.context.ApiContext;
 import keel.peer.http.Exchange;
 import keel.peer.http.HttpException;
+import keel.peer.people.Role;
 import keel.storage.StorageException;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,9 @@ public final class BlobResource {
   }
 
   public void storeBlob(Exchange exchange) {
+    if (context.authorizer().getPeople().hasGrants()) {
+      context.authorizer().requireRole(exchange, Role.AUTHOR);
+    }
     exchange.runStepOn(
         context.requestWorker(),
         _ -> {

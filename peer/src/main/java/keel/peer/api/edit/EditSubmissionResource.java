@@ -13,6 +13,7 @@ import keel.peer.api.context.ApiContext;
 import keel.peer.http.Exchange;
 import keel.peer.http.Handler;
 import keel.peer.http.HttpException;
+import keel.peer.people.Role;
 import keel.storage.EditReceipt;
 import keel.storage.ReplicaListener;
 import org.jspecify.annotations.Nullable;
@@ -96,8 +97,10 @@ public final class EditSubmissionResource implements Handler {
 
   private void submitEdit(
       Exchange exchange, EditRequest request, @Nullable String key, boolean listsSkipped) {
+    String author = context.authorizer().authorizeEdit(exchange, Role.AUTHOR, request.author());
     long previousCount = appliedEditCount;
-    CompletableFuture<EditReceipt> saved = saveEdit(request, key);
+    CompletableFuture<EditReceipt> saved =
+        saveEdit(new EditRequest(author, request.operations()), key);
     exchange.sendJsonWhenDone(
         saved,
         receipt ->

@@ -17,6 +17,7 @@ import keel.peer.http.Exchange;
 import keel.peer.http.Handler;
 import keel.peer.http.HttpException;
 import keel.peer.http.MemoryLimits;
+import keel.peer.people.Role;
 import keel.storage.EditReceipt;
 
 /** {@code POST /import}: inserts the subtrees of a {@link StagedImport} as one edit. */
@@ -57,14 +58,19 @@ public final class ImportResource implements Handler {
   /** {@code GET /import}: fails as an import with that position, author and file size would. */
   public void checkTarget(Exchange exchange) {
     parseTarget(exchange).createOperations(context.replica().getDocument(), List.of());
-    parseAuthor(exchange);
+    authorizeImport(exchange);
     checkSize(exchange.getIntParameter("byteCount", 0, 0, Integer.MAX_VALUE));
     exchange.sendJson(_ -> {});
   }
 
-  private static String parseAuthor(Exchange exchange) {
-    return EditRequest.checkAuthor(
-        Objects.requireNonNullElse(exchange.getQueryParameter("author"), ""));
+  private String authorizeImport(Exchange exchange) {
+    return context
+        .authorizer()
+        .authorizeEdit(
+            exchange,
+            Role.AUTHOR,
+            EditRequest.checkAuthor(
+                Objects.requireNonNullElse(exchange.getQueryParameter("author"), "")));
   }
 
   private static void checkSize(long byteCount) {
@@ -93,7 +99,7 @@ public final class ImportResource implements Handler {
   }
 
   private void submitEdit(Exchange exchange, ImportTarget target, List<NodeContent> subtrees) {
-    String author = parseAuthor(exchange);
+    String author = authorizeImport(exchange);
     List<Operation> operations = target.createOperations(context.replica().getDocument(), subtrees);
     sendReceipt(
         exchange,

@@ -24,6 +24,7 @@ import keel.peer.api.context.RequestIds;
 import keel.peer.http.Exchange;
 import keel.peer.http.Handler;
 import keel.peer.http.JsonFields;
+import keel.peer.people.Role;
 import keel.storage.EditReceipt;
 import org.jspecify.annotations.Nullable;
 
@@ -78,6 +79,7 @@ public final class TableEditResource implements Handler {
     private final @Nullable String key;
     private final DocumentView snapshot = context.replica().getDocument().createSnapshot();
     private final TableCommand command;
+    private final String author;
 
     /** A set, because each slice's plan marks a deleted column. */
     private final Set<Operation> changes = new LinkedHashSet<>();
@@ -94,6 +96,7 @@ public final class TableEditResource implements Handler {
       try (JsonReader reader = new JsonReader(exchange.openBody())) {
         command = new TableCommand(table, reader);
       }
+      author = context.authorizer().authorizeEdit(exchange, Role.AUTHOR, command.getAuthor());
     }
 
     CompletableFuture<EditReceipt> start() {
@@ -162,7 +165,7 @@ public final class TableEditResource implements Handler {
 
     private CompletableFuture<EditReceipt> saveEdit(
         List<Operation> operations, @Nullable String editKey) {
-      return edits.saveEdit(new EditRequest(command.getAuthor(), operations), editKey);
+      return edits.saveEdit(new EditRequest(author, operations), editKey);
     }
   }
 }

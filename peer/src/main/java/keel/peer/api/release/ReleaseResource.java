@@ -18,6 +18,7 @@ import keel.peer.api.edit.EditSubmissionResource;
 import keel.peer.http.Exchange;
 import keel.peer.http.HttpException;
 import keel.peer.http.JsonFields;
+import keel.peer.people.Role;
 import keel.storage.EditReceipt;
 import keel.storage.past.History;
 
@@ -49,6 +50,7 @@ final class ReleaseResource {
       exchange.sendJsonWhenDone(first, this::encodeReply);
       return;
     }
+    String author = context.authorizer().authorizeEdit(exchange, Role.PUBLISHER, request.author);
     History history = context.pastStates().captureHistory();
     DocumentSnapshot snapshot = history.present();
     String name = snapshot.getReleases().checkNewName(request.name);
@@ -79,7 +81,7 @@ final class ReleaseResource {
               exchange.getEventLoop(),
               _ ->
                   exchange.sendJsonWhenDone(
-                      context.replica().submitEdit(request.author, List.of(operation), key),
+                      context.replica().submitEdit(author, List.of(operation), key),
                       this::encodeReply));
         });
   }

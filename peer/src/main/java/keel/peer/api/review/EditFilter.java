@@ -53,7 +53,9 @@ record EditFilter(@Nullable String author, long sinceMillis, long untilMillis, I
     return edit ->
         sinceMillis <= edit.wallClockMillis()
             && edit.wallClockMillis() < untilMillis
-            && (author == null || author.equalsIgnoreCase(edit.getAuthor()))
+            && (author == null
+                || author.equalsIgnoreCase(edit.getAttribution().name())
+                || author.equalsIgnoreCase(edit.getAuthor()))
             && snapshot.getVersion().contains(edit.getId())
             && !subjects.isCreation(edit)
             && (isWholeManual

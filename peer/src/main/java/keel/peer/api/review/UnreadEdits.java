@@ -209,7 +209,7 @@ final class UnreadEdits {
     }
     position--;
     String author = edit.getAuthor().intern();
-    if (author.equals(reader)) {
+    if (edit.getAttribution().name().equals(reader)) {
       ownEditCount++;
       // An edit from another device may be concurrent with those that arrived before it.
       long ownPosition = subjects.getDeviceId(edit) == deviceId ? position : Long.MIN_VALUE;

@@ -1,0 +1,100 @@
+package keel.peer.api.context;
+
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.List;
+import keel.core.Attribution;
+import keel.formats.json.Json;
+import keel.peer.http.AccessGuard;
+import keel.peer.http.Exchange;
+import keel.peer.http.HttpException;
+import keel.peer.people.People;
+import keel.peer.people.Person;
+import keel.peer.people.Role;
+import keel.peer.people.SignIns;
+import keel.peer.people.Statement;
+import keel.storage.Replica;
+import keel.storage.directory.DataDirectory;
+import org.jspecify.annotations.Nullable;
+
+/** Checks a request's sign-in against the grants that this peer holds. Called on the event loop. */
+public final class Authorizer {
+  /** A signed-in person, and the statement of their key on this computer. */
+  public record Principal(Person person, Statement credential) {}
+
+  private static final int DEVICE_PREFIX_LENGTH = 8;
+
+  private final Replica replica;
+  private final SignIns signIns;
+  private People people;
+  private int statementCount;
+
+  public Authorizer(Replica replica, DataDirectory directory) {
+    this.replica = replica;
+    signIns = new SignIns(directory);
+    people = new People(replica.getManifest().manualId());
+  }
+
+  public SignIns getSignIns() {
+    return signIns;
+  }
+
+  public People getPeople() {
+    List<String> statements = replica.getDocument().listStatements();
+    if (statements.size() != statementCount) {
+      people = people.withStatements(statements);
+      statementCount = statements.size();
+    }
+    return people;
+  }
+
+  /** Returns null unless the request has a sign-in whose key is active. */
+  public @Nullable Principal findPrincipal(Exchange exchange) {
+    People current = getPeople();
+    String secret = AccessGuard.findSignInSecret(exchange);
+    Statement credential = secret == null ? null : signIns.findCredential(current, secret);
+    if (credential == null || !current.isActive(credential)) {
+      return null;
+    }
+    Person person = current.findPerson(credential.getCredential().personId());
+    return person == null ? null : new Principal(person, credential);
+  }
+
+  /** Throws the error reply unless the request is that of a person with {@code role}. */
+  public Principal requireRole(Exchange exchange, Role role) {
+    Principal principal = findPrincipal(exchange);
+    if (principal == null) {
+      throw new HttpException(
+          HttpResponseStatus.FORBIDDEN,
+          "sign_in_required",
+          "this needs a signed-in "
+              + Json.getPublicName(role)
+              + "; a command takes the token of `keel sign-in` in KEEL_TOKEN");
+    }
+    if (!principal.person.roles().contains(role)) {
+      throw new HttpException(
+          HttpResponseStatus.FORBIDDEN,
+          "role_required",
+          principal.person.name() + " does not have the role " + Json.getPublicName(role));
+    }
+    return principal;
+  }
+
+  /**
+   * Returns the author field for an edit that needs {@code role}: the signed-in person, or {@code
+   * requestedName} in a manual without grants. The retry of a saved edit needs no role, as it only
+   * gets the first reply.
+   */
+  public String authorizeEdit(Exchange exchange, Role role, String requestedName) {
+    String key = exchange.getHeader("idempotency-key");
+    if (!getPeople().hasGrants() || (key != null && replica.findReceipt(key) != null)) {
+      return Attribution.encodeUnverified(requestedName);
+    }
+    Principal principal = requireRole(exchange, role);
+    String deviceId = principal.credential.getCredential().deviceId();
+    return new Attribution(
+            principal.person.name(),
+            principal.person.id(),
+            deviceId.substring(0, DEVICE_PREFIX_LENGTH))
+        .encode();
+  }
+}

@@ -1,0 +1,130 @@
+package keel.peer.api.people;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import keel.core.Operation;
+import keel.formats.json.JsonReader;
+import keel.peer.access.AccessException;
+import keel.peer.access.AdminKey;
+import keel.peer.api.context.ApiContext;
+import keel.peer.api.context.Authorizer;
+import keel.peer.http.Exchange;
+import keel.peer.http.HttpException;
+import keel.peer.people.Issuer;
+import keel.peer.people.KeyFiles;
+import keel.peer.people.People;
+import keel.peer.people.Role;
+import keel.storage.EditReceipt;
+
+/** The requests that an administrator key, or a publisher with their passphrase, signs. */
+record GrantResource(ApiContext context, KeyFiles keyFiles) {
+  /** Signs statements, and returns the fields of the reply. */
+  private interface Signing {
+    Map<String, String> signStatements(Issuer issuer) throws AccessException;
+  }
+
+  void addPerson(Exchange exchange) throws IOException {
+    PeopleRequest request = new PeopleRequest(exchange, "name", "roles", "adminKey", "passphrase");
+    signAndRecord(
+        exchange,
+        request,
+        issuer -> {
+          String personId = issuer.addPerson(request.getValue("name"), request.getRoles());
+          return Map.of("person", personId, "code", issuer.issueCode(personId).encode());
+        });
+  }
+
+  void replaceGrant(Exchange exchange) throws IOException {
+    PeopleRequest request = new PeopleRequest(exchange, "name", "roles", "adminKey", "passphrase");
+    signAndRecord(
+        exchange,
+        request,
+        issuer -> {
+          issuer.replaceGrant(
+              exchange.getPathParameter(), request.findValue("name"), request.findRoles());
+          return Map.of();
+        });
+  }
+
+  void issueCode(Exchange exchange) throws IOException {
+    signAndRecord(
+        exchange,
+        new PeopleRequest(exchange, "adminKey", "passphrase"),
+        issuer -> Map.of("code", issuer.issueCode(exchange.getPathParameter()).encode()));
+  }
+
+  void issueSpareKey(Exchange exchange) throws IOException {
+    signAndRecord(
+        exchange,
+        new PeopleRequest(exchange, "adminKey", "passphrase"),
+        issuer -> Map.of("adminKey", issuer.issueSpareKey().encode()));
+  }
+
+  void cancelCredential(Exchange exchange) throws IOException {
+    UUID credentialId;
+    try {
+      credentialId = UUID.fromString(exchange.getPathParameter());
+    } catch (IllegalArgumentException e) {
+      throw HttpException.createBadRequest(
+          JsonReader.quoteValue(exchange.getPathParameter()) + " is not the id of a code or key");
+    }
+    signAndRecord(
+        exchange,
+        new PeopleRequest(exchange, "adminKey", "passphrase"),
+        issuer -> {
+          issuer.cancelCredential(credentialId);
+          return Map.of();
+        });
+  }
+
+  /** Signs on a worker, and again if other statements have arrived meanwhile. */
+  private void signAndRecord(Exchange exchange, PeopleRequest request, Signing signing) {
+    Authorizer authorizer = context.authorizer();
+    People people = authorizer.getPeople();
+    Authorizer.Principal publisher =
+        request.findValue("adminKey") == null
+            ? authorizer.requireRole(exchange, Role.PUBLISHER)
+            : null;
+    exchange.runStepOn(
+        context.requestWorker(),
+        _ -> {
+          Issuer issuer =
+              publisher == null
+                  ? Issuer.forAdministrator(people, AdminKey.parse(request.getValue("adminKey")))
+                  : Issuer.forPublisher(
+                      people,
+                      publisher.credential(),
+                      keyFiles.unlockKey(
+                          publisher.credential().id(), request.getValue("passphrase")));
+          Map<String, String> reply = signing.signStatements(issuer);
+          exchange.runStepOn(
+              exchange.getEventLoop(),
+              _ -> {
+                if (authorizer.getPeople().equals(people)) {
+                  exchange.sendJsonWhenDone(
+                      recordStatements(context, issuer.listStatements()),
+                      receipt ->
+                          json -> {
+                            json.writeStringField("edit", receipt.edit().toString());
+                            for (Map.Entry<String, String> field : reply.entrySet()) {
+                              json.writeStringField(field.getKey(), field.getValue());
+                            }
+                          });
+                } else {
+                  signAndRecord(exchange, request, signing);
+                }
+              });
+        });
+  }
+
+  /** The edit has no author, since each statement names its signer. */
+  static CompletableFuture<EditReceipt> recordStatements(
+      ApiContext context, List<String> statements) {
+    return context
+        .replica()
+        .submitEdit("", List.of(new Operation.RecordStatements(statements)), null);
+  }
+}

@@ -1,0 +1,115 @@
+package keel.peer.api.people;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import keel.formats.json.JsonReader;
+import keel.peer.access.AccessException;
+import keel.peer.access.Device;
+import keel.peer.access.SigningKey;
+import keel.peer.api.context.ApiContext;
+import keel.peer.http.AccessGuard;
+import keel.peer.http.Exchange;
+import keel.peer.http.HttpException;
+import keel.peer.http.JsonFields;
+import keel.peer.people.EnrolmentCode;
+import keel.peer.people.KeyFiles;
+import keel.peer.people.People;
+import keel.peer.people.Person;
+import keel.peer.people.Statement;
+
+/** {@code POST /enrolments}, {@code /sign-in} and {@code /sign-out}. */
+record SignInResource(ApiContext context, KeyFiles keyFiles) {
+  /** Stores the new key before its statement, and deletes the person's earlier keys after it. */
+  void enrolKey(Exchange exchange) throws IOException {
+    PeopleRequest request = new PeopleRequest(exchange, "code", "passphrase");
+    People people = context.authorizer().getPeople();
+    Device device =
+        context.network().listDevices().stream()
+            .filter(each -> each.status() == Device.Status.SELF)
+            .findAny()
+            .orElseThrow(
+                () -> HttpException.createBusy("this peer has not loaded device.key; retry later"));
+    exchange.runStepOn(
+        context.requestWorker(),
+        _ -> {
+          EnrolmentCode.Enrolment enrolment =
+              EnrolmentCode.parse(request.getValue("code"))
+                  .enrolKey(people, device.id().toString());
+          keyFiles.writeKey(
+              enrolment.credential().id(), enrolment.key(), request.getValue("passphrase"));
+          JsonFields reply = createSignIn(exchange, enrolment.credential(), enrolment.key());
+          List<Statement> earlier =
+              people.listCredentials(enrolment.credential().getCredential().personId());
+          exchange.runStepOn(
+              exchange.getEventLoop(),
+              _ ->
+                  exchange.sendJsonWhenDone(
+                      GrantResource.recordStatements(context, enrolment.statements())
+                          .thenRunAsync(
+                              () -> earlier.forEach(this::deleteKey), context.requestWorker()),
+                      _ -> reply));
+        });
+  }
+
+  void signIn(Exchange exchange) throws IOException {
+    PeopleRequest request = new PeopleRequest(exchange, "person", "passphrase");
+    People people = context.authorizer().getPeople();
+    exchange.runStepOn(
+        context.requestWorker(),
+        _ -> {
+          Person person = people.findPerson(request.getValue("person"));
+          if (person == null || person.roles().isEmpty()) {
+            throw new AccessException(
+                "person "
+                    + JsonReader.quoteValue(request.getValue("person"))
+                    + " has no role in this manual");
+          }
+          Set<UUID> localIds = keyFiles.listCredentialIds();
+          Statement credential =
+              people.listCredentials(person.id()).reversed().stream()
+                  .filter(each -> localIds.contains(each.id()) && people.isActive(each))
+                  .findFirst()
+                  .orElseThrow(
+                      () ->
+                          new AccessException(
+                              person.name()
+                                  + " has no active key on this computer; enrol with a code first"));
+          exchange.sendJson(
+              createSignIn(
+                  exchange,
+                  credential,
+                  keyFiles.unlockKey(credential.id(), request.getValue("passphrase"))));
+        });
+  }
+
+  void signOut(Exchange exchange) {
+    String secret = AccessGuard.findSignInSecret(exchange);
+    if (secret == null) {
+      throw HttpException.createBadRequest(
+          "the token is that of the directory, expected that of a sign-in");
+    }
+    exchange.runStepOn(
+        context.requestWorker(),
+        _ -> {
+          context.authorizer().getSignIns().deleteSecret(secret);
+          exchange.sendJson(_ -> {});
+        });
+  }
+
+  /** A new passphrase also ends the sign-ins that the former one has made. */
+  private void deleteKey(Statement credential) {
+    keyFiles.deleteKey(credential.id());
+    context.authorizer().getSignIns().clearCache();
+  }
+
+  private JsonFields createSignIn(Exchange exchange, Statement credential, SigningKey key)
+      throws AccessException {
+    String secret = context.authorizer().getSignIns().createSecret(credential.id(), key);
+    return json -> {
+      json.writeStringField("person", credential.getCredential().personId());
+      json.writeStringField("token", AccessGuard.formatPersonalToken(exchange, secret));
+    };
+  }
+}

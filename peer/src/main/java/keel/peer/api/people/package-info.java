@@ -1,0 +1,2 @@
+/** The HTTP resources for people, roles and sign-in. */
+package keel.peer.api.people;

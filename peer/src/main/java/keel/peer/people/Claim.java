@@ -1,0 +1,38 @@
+package keel.peer.people;
+
+import java.util.Set;
+import java.util.UUID;
+
+/** What a {@link Statement} says. */
+public sealed interface Claim {
+  /**
+   * Sets the name and roles of a person. Without roles, the person cannot sign in.
+   *
+   * @param retainedIds the person's statements that stay valid although {@code roles} would not
+   *     authorize them
+   */
+  record Grant(
+      String personId, String name, Set<Role> roles, Set<UUID> replacedIds, Set<UUID> retainedIds)
+      implements Claim {}
+
+  /**
+   * Names a public key by its {@code fingerprint}.
+   *
+   * @param personId empty for a spare administrator key
+   * @param deviceId empty unless it is a person's key
+   */
+  record Credential(Kind kind, UUID fingerprint, String personId, String deviceId)
+      implements Claim {
+    /** The order is stored. */
+    public enum Kind {
+      ADMIN_KEY,
+      /** An enrolment code, which signs the keys of its person. */
+      CODE,
+      /** A person's key on one computer. */
+      KEY
+    }
+  }
+
+  /** Ends a credential. Of the statements that it has signed, {@code retainedIds} stay valid. */
+  record Cancellation(UUID credentialId, Set<UUID> retainedIds) implements Claim {}
+}

@@ -1,0 +1,68 @@
+package keel.peer.people;
+
+import keel.core.ByteReader;
+import keel.core.ByteWriter;
+import keel.core.MalformedDataException;
+import keel.peer.access.Encodings;
+
+/** The bytes of a {@link Claim}: a tag, and its fields in their declared order. */
+final class ClaimCodec {
+  private static final int GRANT = 0;
+  private static final int CREDENTIAL = 1;
+  private static final int CANCELLATION = 2;
+
+  private ClaimCodec() {}
+
+  static void writeClaim(ByteWriter writer, Claim claim) {
+    switch (claim) {
+      case Claim.Grant grant -> {
+        writer.writeByte(GRANT);
+        writer.writeString(grant.personId());
+        writer.writeString(grant.name());
+        Encodings.writeSet(
+            writer, grant.roles(), (output, role) -> output.writeVarint(role.ordinal()));
+        Encodings.writeSet(writer, grant.replacedIds(), Encodings::writeUuid);
+        Encodings.writeSet(writer, grant.retainedIds(), Encodings::writeUuid);
+      }
+      case Claim.Credential credential -> {
+        writer.writeByte(CREDENTIAL);
+        writer.writeVarint(credential.kind().ordinal());
+        Encodings.writeUuid(writer, credential.fingerprint());
+        writer.writeString(credential.personId());
+        writer.writeString(credential.deviceId());
+      }
+      case Claim.Cancellation cancellation -> {
+        writer.writeByte(CANCELLATION);
+        Encodings.writeUuid(writer, cancellation.credentialId());
+        Encodings.writeSet(writer, cancellation.retainedIds(), Encodings::writeUuid);
+      }
+    }
+  }
+
+  static Claim readClaim(ByteReader reader) {
+    int tag = reader.readByte();
+    return switch (tag) {
+      case GRANT ->
+          new Claim.Grant(
+              reader.readString(),
+              reader.readString(),
+              Encodings.readSet(reader, input -> readConstant(input, Role.values())),
+              Encodings.readSet(reader, Encodings::readUuid),
+              Encodings.readSet(reader, Encodings::readUuid));
+      case CREDENTIAL ->
+          new Claim.Credential(
+              readConstant(reader, Claim.Credential.Kind.values()),
+              Encodings.readUuid(reader),
+              reader.readString(),
+              reader.readString());
+      case CANCELLATION ->
+          new Claim.Cancellation(
+              Encodings.readUuid(reader), Encodings.readSet(reader, Encodings::readUuid));
+      default -> throw new MalformedDataException("unknown claim tag " + tag);
+    };
+  }
+
+  private static <T> T readConstant(ByteReader reader, T[] constants) {
+    return constants[reader.readInt(constants.length - 1)];
+  }
+}

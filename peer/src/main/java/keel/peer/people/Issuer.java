@@ -1,0 +1,211 @@
+package keel.peer.people;
+
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import keel.core.InvalidOperationException;
+import keel.core.history.Releases;
+import keel.peer.access.AccessException;
+import keel.peer.access.AdminKey;
+import keel.peer.access.SigningKey;
+import org.jspecify.annotations.Nullable;
+
+/** An administrator or publisher with an unlocked key, who signs the statements of one request. */
+public final class Issuer {
+  private static final int MAX_NAME_LENGTH = 80;
+  private static final int PERSON_ID_BYTES = 6;
+
+  private final SigningKey key;
+  private final UUID signerId;
+
+  /** Null for an administrator. */
+  private final @Nullable String publisherId;
+
+  private final List<String> statements = new ArrayList<>();
+  private People people;
+
+  private Issuer(People people, SigningKey key, UUID signerId, @Nullable String publisherId) {
+    this.people = people;
+    this.key = key;
+    this.signerId = signerId;
+    this.publisherId = publisherId;
+  }
+
+  /** {@code adminKey} is the manual's original key or an active spare. */
+  public static Issuer forAdministrator(People people, AdminKey adminKey) throws AccessException {
+    SigningKey key = adminKey.signingKey();
+    if (key.getFingerprint().equals(people.getManualId())) {
+      return new Issuer(people, key, people.getManualId(), null);
+    }
+    for (Statement spare : people.listCredentials("")) {
+      if (spare.getCredential().fingerprint().equals(key.getFingerprint())
+          && people.isActive(spare)) {
+        return new Issuer(people, key, spare.id(), null);
+      }
+    }
+    throw new AccessException(
+        "the administrator key is cancelled, belongs to another manual, or is a spare that this peer has not received");
+  }
+
+  /** {@code key} is that of {@code credential}. */
+  public static Issuer forPublisher(People people, Statement credential, SigningKey key) {
+    return new Issuer(people, key, credential.id(), credential.getCredential().personId());
+  }
+
+  /** Returns the statements that it has signed. */
+  public List<String> listStatements() {
+    return List.copyOf(statements);
+  }
+
+  /** Returns the id of the new person. */
+  public String addPerson(String name, Set<Role> roles) throws AccessException {
+    byte[] idBytes = new byte[PERSON_ID_BYTES];
+    new SecureRandom().nextBytes(idBytes);
+    Person person = new Person(HexFormat.of().formatHex(idBytes), "", Set.of(), List.of());
+    signGrant(person, name, roles);
+    return person.id();
+  }
+
+  /** Replaces the grants of a person. A null {@code name} or {@code roles} stays as it is. */
+  public void replaceGrant(String personId, @Nullable String name, @Nullable Set<Role> roles)
+      throws AccessException {
+    Person person = getPerson(personId);
+    signGrant(person, name, roles == null ? person.roles() : roles);
+  }
+
+  /** Cancels the person's earlier codes. The keys that those have enrolled stay valid. */
+  public EnrolmentCode issueCode(String personId) throws AccessException {
+    checkCredentialOwner(personId);
+    Person person = getPerson(personId);
+    if (person.roles().isEmpty()) {
+      throw new AccessException(person.name() + " has no role; grant one first");
+    }
+    for (Statement each : people.listCredentials(personId)) {
+      if (each.getCredential().kind() == Claim.Credential.Kind.CODE && people.isActive(each)) {
+        cancelCredential(each.id());
+      }
+    }
+    SigningKey codeKey = SigningKey.generate();
+    List<Statement> carried = new ArrayList<>(person.grants());
+    carried.add(
+        signClaim(
+            new Claim.Credential(
+                Claim.Credential.Kind.CODE, codeKey.getFingerprint(), personId, "")));
+    return new EnrolmentCode(
+        codeKey, people.listWithDependencies(carried).stream().map(Statement::encoded).toList());
+  }
+
+  public AdminKey issueSpareKey() throws AccessException {
+    requireAdministrator("name a spare administrator key");
+    AdminKey spare = AdminKey.generate();
+    signClaim(
+        new Claim.Credential(
+            Claim.Credential.Kind.ADMIN_KEY, spare.signingKey().getFingerprint(), "", ""));
+    return spare;
+  }
+
+  /** What the credential is known to have signed stays valid. */
+  public void cancelCredential(UUID credentialId) throws AccessException {
+    Statement statement = people.findStatement(credentialId);
+    if (statement == null || !(statement.claim() instanceof Claim.Credential credential)) {
+      throw new AccessException("no code or key has the id " + credentialId);
+    }
+    checkCredentialOwner(credential.personId());
+    signClaim(
+        new Claim.Cancellation(
+            credentialId, people.listValidIds(each -> each.signerId().equals(credentialId))));
+  }
+
+  private void signGrant(Person person, @Nullable String name, Set<Role> roles)
+      throws AccessException {
+    if (roles.contains(Role.PUBLISHER) || hasPublisherGrant(person)) {
+      requireAdministrator("appoint, change or remove a publisher");
+    }
+    Set<Role> granted = EnumSet.noneOf(Role.class);
+    if (granted.addAll(roles)) {
+      granted.add(Role.READER);
+    }
+    Set<UUID> credentialIds = collectIds(people.listCredentials(person.id()));
+    Set<UUID> retainedIds =
+        roles.contains(Role.PUBLISHER)
+            ? Set.of()
+            : people.listValidIds(
+                each -> !each.grantIds().isEmpty() && credentialIds.contains(each.signerId()));
+    signClaim(
+        new Claim.Grant(
+            person.id(),
+            name == null ? person.name() : checkName(person, name),
+            granted,
+            collectIds(person.grants()),
+            retainedIds));
+  }
+
+  /** Returns the normalized {@code name} unless it is malformed or someone else has it. */
+  private String checkName(Person person, String name) throws AccessException {
+    String normalized = Releases.normalizeName(name.replaceAll("\\p{Cf}", ""));
+    if (normalized.isEmpty()
+        || normalized.length() > MAX_NAME_LENGTH
+        || normalized.chars().anyMatch(Character::isISOControl)) {
+      throw new InvalidOperationException(
+          InvalidOperationException.Code.BAD_REQUEST,
+          "name has length %d, expected 1 to %d characters and no control character"
+              .formatted(normalized.length(), MAX_NAME_LENGTH));
+    }
+    for (Person other : people.listPeople()) {
+      if (!normalized.equalsIgnoreCase(person.name())
+          && other.name().equalsIgnoreCase(normalized)) {
+        throw new AccessException(
+            "name \""
+                + normalized
+                + "\" is that of person "
+                + other.id()
+                + "; choose another, or issue a new code for that person");
+      }
+    }
+    return normalized;
+  }
+
+  /** With a code of another publisher, a publisher could act under that name. */
+  private void checkCredentialOwner(String personId) throws AccessException {
+    if (personId.isEmpty()
+        || (!personId.equals(publisherId) && hasPublisherGrant(getPerson(personId)))) {
+      requireAdministrator("issue or cancel a credential of an administrator or another publisher");
+    }
+  }
+
+  private void requireAdministrator(String action) throws AccessException {
+    if (publisherId != null) {
+      throw new AccessException("only an administrator key can " + action);
+    }
+  }
+
+  private Person getPerson(String personId) throws AccessException {
+    Person person = people.findPerson(personId);
+    if (person == null) {
+      throw new AccessException("no person has the id \"" + personId + '"');
+    }
+    return person;
+  }
+
+  private Statement signClaim(Claim claim) throws AccessException {
+    Set<UUID> grantIds =
+        publisherId == null ? Set.of() : collectIds(people.listAdministratorGrants(publisherId));
+    Statement statement = Statement.signClaim(key, people.getManualId(), signerId, grantIds, claim);
+    statements.add(statement.encoded());
+    people = people.withStatements(List.of(statement.encoded()));
+    return statement;
+  }
+
+  private static boolean hasPublisherGrant(Person person) {
+    return person.grants().stream().map(Statement::getGrant).anyMatch(People::appointsPublisher);
+  }
+
+  private static Set<UUID> collectIds(List<Statement> statements) {
+    return statements.stream().map(Statement::id).collect(Collectors.toSet());
+  }
+}

@@ -1,0 +1,11 @@
+package keel.peer.people;
+
+/** What a person may do. The order is stored. Reading the manual needs no role. */
+public enum Role {
+  /** May sign in. Every other role includes it. */
+  READER,
+  /** May edit. */
+  AUTHOR,
+  /** May issue releases, and manage the people who are not publishers. */
+  PUBLISHER
+}

@@ -1,0 +1,83 @@
+package keel.peer.people;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import keel.core.ByteReader;
+import keel.core.ByteWriter;
+import keel.core.MalformedDataException;
+import keel.peer.access.AccessException;
+import keel.peer.access.Encodings;
+import keel.peer.access.SigningKey;
+import keel.storage.directory.DataDirectory;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sign-ins on this computer, which last until their sign-out. Each has a file that is named
+ * after the hash of its secret and signed by its person's key, so access to the data directory
+ * neither reveals nor creates one. Thread-safe.
+ */
+public final class SignIns {
+  private final DataDirectory directory;
+  private final Map<String, Statement> credentialsBySecret = new ConcurrentHashMap<>();
+
+  public SignIns(DataDirectory directory) {
+    this.directory = directory;
+  }
+
+  /**
+   * Returns the secret of a new sign-in with {@code key}, which is that of {@code credentialId}.
+   */
+  public String createSecret(UUID credentialId, SigningKey key) throws AccessException {
+    String secret = UUID.randomUUID().toString();
+    ByteWriter message = new ByteWriter(80);
+    message.writeString(getFileName(secret));
+    Encodings.writeUuid(message, credentialId);
+    directory.writeSideFile(getFileName(secret), key.signMessage(message.toByteArray()));
+    return secret;
+  }
+
+  /** Returns the key under which {@code secret} was created, even if that is no longer active. */
+  public @Nullable Statement findCredential(People people, String secret) {
+    return credentialsBySecret.computeIfAbsent(
+        secret, _ -> readCredential(people, getFileName(secret)));
+  }
+
+  public void deleteSecret(String secret) {
+    directory.deleteSideFile(getFileName(secret));
+    credentialsBySecret.remove(secret);
+  }
+
+  /** Call it after deleting a key file, which ends the sign-ins with that key. */
+  public void clearCache() {
+    credentialsBySecret.clear();
+  }
+
+  private @Nullable Statement readCredential(People people, String fileName) {
+    byte[] file = directory.readSideFile(fileName);
+    if (file == null) {
+      return null;
+    }
+    try {
+      ByteReader message = new ByteReader(SigningKey.readMessage(file));
+      Statement statement =
+          message.readString().equals(fileName)
+              ? people.findStatement(Encodings.readUuid(message))
+              : null;
+      return statement != null
+              && statement.claim() instanceof Claim.Credential key
+              && key.kind() == Claim.Credential.Kind.KEY
+              && new KeyFiles(directory).listCredentialIds().contains(statement.id())
+              && SigningKey.verifyMessage(key.fingerprint(), file)
+          ? statement
+          : null;
+    } catch (MalformedDataException e) {
+      return null;
+    }
+  }
+
+  private static String getFileName(String secret) {
+    return "sign-in." + Encodings.computeHash(secret.getBytes(StandardCharsets.UTF_8));
+  }
+}

@@ -1,0 +1,252 @@
+package keel.peer.people;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.UUID;
+import keel.peer.access.AccessException;
+import keel.peer.access.AdminKey;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PeopleTest {
+  private static final Set<Role> AUTHOR = Set.of(Role.READER, Role.AUTHOR);
+  private static final Set<Role> PUBLISHER = Set.of(Role.READER, Role.PUBLISHER);
+
+  private final AdminKey adminKey = AdminKey.generate();
+  private final Site site = new Site();
+
+  /** The statements that one peer holds. */
+  private final class Site {
+    final Set<String> statements = new LinkedHashSet<>();
+    People people = new People(adminKey.getManualId());
+
+    Site addAll(Collection<String> added) {
+      statements.addAll(added);
+      people = people.withStatements(added);
+      return this;
+    }
+
+    Site createCopy() {
+      return new Site().addAll(statements);
+    }
+
+    /** A null {@code publisher} stands for the administrator. */
+    Issuer createIssuer(EnrolmentCode.Enrolment publisher) throws AccessException {
+      return publisher == null
+          ? Issuer.forAdministrator(people, adminKey)
+          : Issuer.forPublisher(people, publisher.credential(), publisher.key());
+    }
+
+    EnrolmentCode addPerson(EnrolmentCode.Enrolment publisher, String name, Set<Role> roles)
+        throws AccessException {
+      Issuer issuer = createIssuer(publisher);
+      EnrolmentCode code = issuer.issueCode(issuer.addPerson(name, roles));
+      addAll(issuer.listStatements());
+      return code;
+    }
+
+    EnrolmentCode.Enrolment enrolKey(EnrolmentCode code) throws AccessException {
+      EnrolmentCode.Enrolment enrolment = code.enrolKey(people, "0123456789");
+      addAll(enrolment.statements());
+      return enrolment;
+    }
+
+    void setRoles(EnrolmentCode.Enrolment publisher, String name, Set<Role> roles)
+        throws AccessException {
+      Issuer issuer = createIssuer(publisher);
+      issuer.replaceGrant(getPerson(name).id(), null, roles);
+      addAll(issuer.listStatements());
+    }
+
+    void cancelCredential(UUID id) throws AccessException {
+      Issuer issuer = createIssuer(null);
+      issuer.cancelCredential(id);
+      addAll(issuer.listStatements());
+    }
+
+    Person getPerson(String name) {
+      return people.listPeople().stream()
+          .filter(each -> each.name().equals(name))
+          .findAny()
+          .orElseThrow();
+    }
+  }
+
+  @Test
+  void wrappedCodeEnrolsOnAPeerThatHasNoStatement() throws Exception {
+    var publisher = site.enrolKey(site.addPerson(null, "Ada", PUBLISHER));
+    String code = site.addPerson(publisher, "Ben", AUTHOR).encode();
+    Site offline = new Site();
+
+    var key =
+        offline.enrolKey(
+            EnrolmentCode.parse(
+                "Your code:\r\n" + code.replaceAll(".{70}", "$0\r\n> ") + "\nRegards"));
+
+    assertThat(offline.people.isActive(key.credential())).isTrue();
+    assertThat(offline.getPerson("Ben").roles()).isEqualTo(AUTHOR);
+    assertThatThrownBy(() -> EnrolmentCode.parse(code.substring(0, 500)))
+        .hasMessageContaining("incomplete");
+    assertThatThrownBy(() -> EnrolmentCode.parse(code).enrolKey(new People(UUID.randomUUID()), ""))
+        .hasMessageContaining("another manual");
+  }
+
+  @Test
+  void oldCodeRestoresNoRole() throws Exception {
+    EnrolmentCode code = site.addPerson(null, "Ben", PUBLISHER);
+    site.setRoles(null, "Ben", Set.of(Role.READER));
+    Site offline = new Site();
+    offline.enrolKey(code);
+    site.enrolKey(code);
+
+    assertThat(site.addAll(offline.statements).getPerson("Ben").roles())
+        .containsExactly(Role.READER);
+  }
+
+  @Test
+  void demotionKeepsOnlyTheGrantsThatItsIssuerHeld() throws Exception {
+    var publisher = site.enrolKey(site.addPerson(null, "Ada", PUBLISHER));
+    site.addPerson(publisher, "Earlier", AUTHOR);
+    Site offline = site.createCopy();
+    site.setRoles(null, "Ada", AUTHOR);
+    var lateKey = offline.enrolKey(offline.addPerson(publisher, "Later", AUTHOR));
+    site.addAll(offline.statements).setRoles(null, "Ada", PUBLISHER);
+
+    assertThat(site.getPerson("Earlier").roles()).isEqualTo(AUTHOR);
+    assertThat(site.getPerson("Later").roles()).isEmpty();
+    assertThat(site.people.isActive(lateKey.credential())).isFalse();
+    site.setRoles(publisher, "Later", AUTHOR);
+    assertThat(site.getPerson("Later").roles()).isEqualTo(AUTHOR);
+  }
+
+  @Test
+  void cancelledCodeKeepsOnlyTheKnownEnrolments() throws Exception {
+    EnrolmentCode code = site.addPerson(null, "Ben", AUTHOR);
+    var known = site.enrolKey(code);
+    var unknown = site.createCopy().enrolKey(code);
+    site.cancelCredential(known.credential().signerId());
+    site.addAll(unknown.statements());
+
+    assertThat(site.people.isActive(known.credential())).isTrue();
+    assertThat(site.people.isActive(unknown.credential())).isFalse();
+    assertThatThrownBy(() -> site.enrolKey(code)).hasMessageContaining("no longer valid");
+  }
+
+  @Test
+  void concurrentGrantsGiveTheirIntersection() throws Exception {
+    site.addPerson(null, "Ben", AUTHOR);
+    Site other = site.createCopy();
+    site.setRoles(null, "Ben", Set.of(Role.AUTHOR, Role.PUBLISHER));
+    other.setRoles(null, "Ben", Set.of(Role.READER));
+
+    assertThat(site.addAll(other.statements).getPerson("Ben").roles()).containsExactly(Role.READER);
+  }
+
+  @Test
+  void publisherCannotActForAnotherPublisherOrReuseAName() throws Exception {
+    var publisher = site.enrolKey(site.addPerson(null, "Ada", PUBLISHER));
+    site.addPerson(null, "Ben Berg", PUBLISHER);
+
+    assertThatThrownBy(() -> site.addPerson(publisher, "Cy", PUBLISHER))
+        .hasMessageContaining("only an administrator");
+    assertThatThrownBy(() -> site.setRoles(publisher, "Ben Berg", AUTHOR))
+        .hasMessageContaining("only an administrator");
+    assertThatThrownBy(
+            () -> site.createIssuer(publisher).issueCode(site.getPerson("Ben Berg").id()))
+        .hasMessageContaining("only an administrator");
+    assertThatThrownBy(() -> site.addPerson(publisher, " ben  BERG", AUTHOR))
+        .hasMessageContaining("is that of person");
+  }
+
+  @Test
+  void statementWithoutAuthorityHasNoEffect() throws Exception {
+    var author = site.enrolKey(site.addPerson(null, "Ben", AUTHOR));
+    var publisher = site.enrolKey(site.addPerson(null, "Ada", PUBLISHER));
+    UUID manualId = adminKey.getManualId();
+    Claim grant = new Claim.Grant("01", "Eve", AUTHOR, Set.of(), Set.of());
+    Claim appointment = new Claim.Grant("02", "Eve", PUBLISHER, Set.of(), Set.of());
+
+    site.addAll(
+        List.of(
+            "",
+            "not base 64",
+            Statement.signClaim(author.key(), manualId, manualId, Set.of(), grant).encoded(),
+            Statement.signClaim(
+                    author.key(),
+                    manualId,
+                    author.credential().id(),
+                    Set.of(site.getPerson("Ben").grants().getFirst().id()),
+                    grant)
+                .encoded(),
+            Statement.signClaim(
+                    author.key(),
+                    manualId,
+                    author.credential().id(),
+                    Set.of(site.getPerson("Ada").grants().getFirst().id()),
+                    grant)
+                .encoded(),
+            Statement.signClaim(
+                    publisher.key(),
+                    manualId,
+                    publisher.credential().id(),
+                    Set.of(site.getPerson("Ada").grants().getFirst().id()),
+                    appointment)
+                .encoded()));
+
+    assertThat(site.people.listPeople()).map(Person::name).containsExactly("Ada", "Ben");
+  }
+
+  @Test
+  void spareKeyWorksUntilItIsCancelled() throws Exception {
+    Issuer original = site.createIssuer(null);
+    AdminKey spare = original.issueSpareKey();
+    Issuer issuer = Issuer.forAdministrator(site.addAll(original.listStatements()).people, spare);
+    issuer.addPerson("Ada", PUBLISHER);
+    site.addAll(issuer.listStatements())
+        .cancelCredential(site.people.listCredentials("").getFirst().id());
+
+    assertThat(site.getPerson("Ada").roles()).isEqualTo(PUBLISHER);
+    assertThatThrownBy(() -> Issuer.forAdministrator(site.people, spare))
+        .hasMessageContaining("cancelled");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5})
+  void peersAgreeAfterRandomGrantsAndTheAdministratorCanSetAnyRoles(long seed) throws Exception {
+    Random random = new Random(seed);
+    List<EnrolmentCode.Enrolment> keys = new ArrayList<>();
+    for (int index = 0; index < 4; index++) {
+      keys.add(site.enrolKey(site.addPerson(null, "P" + index, index < 2 ? PUBLISHER : AUTHOR)));
+    }
+    List<Site> sites = List.of(site, site.createCopy(), site.createCopy());
+    List<Set<Role>> choices = List.of(Set.of(), AUTHOR, PUBLISHER);
+    for (int step = 0; step < 40; step++) {
+      Site current = sites.get(random.nextInt(3));
+      int signer = random.nextInt(4);
+      String name = "P" + random.nextInt(4);
+      Set<Role> roles = choices.get(random.nextInt(3));
+      boolean mayPublisherSign =
+          current.getPerson("P" + signer).roles().contains(Role.PUBLISHER)
+              && !roles.equals(PUBLISHER)
+              && current.getPerson(name).grants().stream()
+                  .map(Statement::getGrant)
+                  .noneMatch(People::appointsPublisher);
+      current.setRoles(mayPublisherSign ? keys.get(signer) : null, name, roles);
+      assertThat(current.getPerson(name).roles()).isEqualTo(roles);
+      if (random.nextInt(3) == 0) {
+        current.addAll(List.copyOf(sites.get(random.nextInt(3)).statements));
+      }
+    }
+    List<String> all = sites.stream().flatMap(each -> each.statements.stream()).toList();
+    List<Person> expected = new Site().addAll(all.reversed()).people.listPeople();
+    sites.forEach(each -> assertThat(each.addAll(all).people.listPeople()).isEqualTo(expected));
+  }
+}

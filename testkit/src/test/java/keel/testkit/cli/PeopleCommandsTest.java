@@ -1,0 +1,59 @@
+package keel.testkit.cli;
+
+import static keel.testkit.cli.Workspace.KEEL;
+import static keel.testkit.cli.Workspace.assertFailure;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import keel.testkit.process.Launcher;
+import keel.testkit.process.PeerProcess;
+import org.junit.jupiter.api.Test;
+
+class PeopleCommandsTest extends ProcessFixture {
+  @Test
+  void publisherEnrolsReleasesAndManagesPeople() throws Exception {
+    data = directory.resolve("controlled");
+    Path adminKey = directory.resolve("people-admin.key");
+    Path manual = workspace.writeManualFile();
+    runAs("", "init", "--import", manual, "--admin-key", adminKey);
+    PeerProcess peer = workspace.startPeer(data);
+    String passphrase =
+        "--passphrase-file="
+            + Files.writeString(directory.resolve("passphrase"), "\uFEFFcorrect horse\r\n");
+    Path code =
+        Files.writeString(
+            directory.resolve("code"),
+            runAs(
+                "",
+                "people",
+                "add",
+                "--admin-key",
+                adminKey,
+                "--roles=author,publisher",
+                "Ada Berg"),
+            StandardCharsets.UTF_16);
+    runAs("", "enrol", passphrase, code);
+    String token = runAs("", "sign-in", passphrase, "ada berg");
+
+    assertFailure(KEEL.runCommand("release", "--data", data, "A"), 1, "KEEL_TOKEN");
+    runAs(token, "release", "--author=Ben", "A");
+    assertThat(runAs("", "releases")).contains("Ada Berg (verified on ");
+    runAs(token, "people", "add", passphrase, "--roles=author", "Ben");
+    runAs(token, "people", "change", passphrase, "--roles=none", "Ben");
+    assertThat(runAs("", "people", "list"))
+        .contains("Ada Berg: reader, author, publisher", "Ben: no role", "by Ada Berg");
+    runAs(token, "sign-out");
+    peer.kill();
+    assertFailure(KEEL.runCommand("import", "--data", data, manual), 1, "signed-in author");
+  }
+
+  private String runAs(String token, Object... arguments) throws Exception {
+    ProcessBuilder builder = KEEL.createProcessBuilder(List.of(arguments));
+    builder.command().add("--data=" + data);
+    builder.environment().put("KEEL_TOKEN", token);
+    return Launcher.runCommand(builder).requireSuccess();
+  }
+}

@@ -1,0 +1,79 @@
+import { computed, signal } from "@preact/signals";
+import type { ApiClient } from "../api/client";
+import type { EventStream } from "../api/events";
+import type { Role, SignInState } from "../api/people-types";
+import { RefreshLoop, retryUntilAnswered } from "../scheduling";
+import { PERSONAL_TOKEN_KEY, preferences } from "./preferences";
+import { authorContext } from "./wording";
+
+const REFRESH_INTERVAL_MILLIS = 1000;
+
+/** Who uses this browser: a signed-in person, or a typed name in a manual without people. */
+export class Account {
+  /** Undefined until the peer has answered. */
+  readonly state = signal<SignInState | undefined>(undefined);
+  readonly name = computed(() => {
+    const state = this.state.value;
+    return state?.isRequired ? (state.person?.name ?? "") : preferences.name.value;
+  });
+  readonly canEdit = computed(() => !this.state.value?.isRequired || this.hasRole("author"));
+
+  private readonly loop = new RefreshLoop(() => this.readState(), REFRESH_INTERVAL_MILLIS);
+
+  /** `waitUntilSaved` resolves when no queued change needs the present token any more. */
+  constructor(
+    private readonly api: ApiClient,
+    events: EventStream,
+    private readonly waitUntilSaved: () => Promise<void>,
+  ) {
+    preferences.personalToken.subscribe((token) => {
+      api.personalToken = token;
+      this.loop.requestUrgentRefresh();
+    });
+    addEventListener("storage", ({ key, newValue }) => {
+      if (key === PERSONAL_TOKEN_KEY) preferences.personalToken.value = newValue ?? "";
+    });
+    events.subscribe({
+      // An edit of statements changes no node.
+      onEdit: ({ changes }) => {
+        if (changes.length === 0) this.loop.requestRefresh();
+      },
+      onReset: () => this.loop.requestRefresh(),
+    });
+  }
+
+  hasRole(role: Role): boolean {
+    return this.state.value?.person?.roles.includes(role) ?? false;
+  }
+
+  async signIn(path: "/sign-in" | "/enrolments", body: object): Promise<void> {
+    const { token } = await this.api.requestJson<{ token: string }>("POST", path, { body });
+    await this.replaceToken(token);
+  }
+
+  signOut(): Promise<void> {
+    return this.replaceToken("");
+  }
+
+  /** Text that is still queued is saved under the former sign-in before that ends. */
+  private async replaceToken(token: string): Promise<void> {
+    const personalToken = preferences.personalToken.value;
+    preferences.personalToken.value = token;
+    this.state.value = { isRequired: true };
+    if (personalToken.startsWith(this.api.token)) {
+      void this.waitUntilSaved().then(() =>
+        retryUntilAnswered(() => this.api.requestJson("POST", "/sign-out", { personalToken })),
+      );
+    }
+    if (token !== "") await this.readState();
+  }
+
+  private async readState(): Promise<void> {
+    const { personalToken } = this.api;
+    const state = await this.api.requestJson<SignInState>("GET", "/sign-in", { personalToken });
+    if (personalToken === this.api.personalToken) this.state.value = state;
+    if (!state.isRequired) return;
+    type Reply = { devices: { id: string; name: string }[] };
+    authorContext.value = await this.api.requestJson<Reply>("GET", "/devices");
+  }
+}

@@ -1,0 +1,62 @@
+import type { ComponentChildren } from "preact";
+import { useState } from "preact/hooks";
+import { describeError } from "../wording";
+
+interface RequestFormProps {
+  submitLabel: string;
+  /** A failure is shown in the form, which keeps its values. */
+  onSubmit: (getField: (name: string) => string) => Promise<void>;
+  onCancel: () => void;
+  children: ComponentChildren;
+}
+
+/** The content of a dialog's form that sends one request. */
+export function RequestForm({ submitLabel, onSubmit, onCancel, children }: RequestFormProps) {
+  const [isBusy, setBusy] = useState(false);
+  const [error, setError] = useState("");
+  const submitForm = async (form: HTMLFormElement) => {
+    const data = new FormData(form);
+    setBusy(true);
+    setError("");
+    try {
+      await onSubmit((name) => (data.get(name) as string | null) ?? "");
+    } catch (failure) {
+      setError(describeError(failure));
+    } finally {
+      setBusy(false);
+    }
+  };
+  return (
+    <>
+      <div class="request-fields">
+        {children}
+        {error && <p role="alert">{error}</p>}
+      </div>
+      <footer>
+        <button class="button" type="button" disabled={isBusy} onClick={onCancel}>
+          Cancel
+        </button>
+        <button
+          class="button primary"
+          disabled={isBusy}
+          onClick={(event) => {
+            event.preventDefault();
+            const form = event.currentTarget.form!;
+            if (form.reportValidity()) void submitForm(form);
+          }}
+        >
+          {submitLabel}
+        </button>
+      </footer>
+    </>
+  );
+}
+
+export function SecretField({ label, name }: { label: string; name: string }) {
+  return (
+    <label>
+      <span>{label}</span>
+      <input class="text-field" type="password" name={name} autocomplete="off" required />
+    </label>
+  );
+}

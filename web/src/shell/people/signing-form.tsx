@@ -1,0 +1,121 @@
+import type { ComponentChildren } from "preact";
+import { useState } from "preact/hooks";
+import { ROLES, type Person, type Role } from "../../api/people-types";
+import type { Workspace } from "../workspace";
+import { RequestForm, SecretField } from "./request-form";
+
+const ROLE_DESCRIPTIONS: Record<Role, string> = {
+  reader: "Reader: signs in",
+  author: "Author: edits",
+  publisher: "Publisher: releases, and manages people",
+};
+
+/** A request that a publisher or an administrator signs. */
+export interface Signing {
+  title: string;
+  explanation: string;
+  path: string;
+  needsAdministrator: boolean;
+  /** The initial values of a grant. */
+  grant?: Omit<Person, "id">;
+}
+
+export function openSigningDialog(workspace: Workspace, signing: Signing): void {
+  workspace.feedback.openDialog({
+    kind: "form",
+    title: signing.title,
+    renderContent: (onDone) => <SigningForm {...{ workspace, signing, onDone }} />,
+  });
+}
+
+function SigningForm(props: {
+  workspace: Workspace;
+  signing: Signing;
+  onDone: () => void;
+}): ComponentChildren {
+  const { workspace, signing, onDone } = props;
+  const [roles, setRoles] = useState(signing.grant?.roles ?? []);
+  const [secret, setSecret] = useState<string>();
+  if (secret) {
+    return (
+      <>
+        <div class="request-fields">
+          <p>
+            Copy this now: Keel cannot show it again. Whoever has it can act as its owner, so pass
+            it on privately.
+          </p>
+          <textarea
+            class="text-field"
+            aria-label="Secret"
+            rows={6}
+            value={secret}
+            readOnly
+            onFocus={({ currentTarget }) => currentTarget.select()}
+          />
+        </div>
+        <footer>
+          <a class="button" download="keel-secret.txt" href={`data:text/plain,${secret}`}>
+            Save as a file
+          </a>
+          <button class="button primary">Done</button>
+        </footer>
+      </>
+    );
+  }
+  const usesAdminKey =
+    signing.needsAdministrator ||
+    roles.includes("publisher") ||
+    !workspace.account.hasRole("publisher");
+  const secretName = usesAdminKey ? "adminKey" : "passphrase";
+  return (
+    <RequestForm
+      submitLabel="Sign"
+      onCancel={onDone}
+      onSubmit={async (getField) => {
+        const body = {
+          [secretName]: getField(secretName),
+          ...(signing.grant && { name: getField("name"), roles }),
+        };
+        type Reply = { code?: string; adminKey?: string };
+        const reply = await workspace.api.requestJson<Reply>("POST", signing.path, { body });
+        workspace.savedEditCount.value++;
+        const issued = reply.code ?? reply.adminKey;
+        if (issued) setSecret(issued);
+        else onDone();
+      }}
+    >
+      <p>{signing.explanation}</p>
+      {signing.grant && (
+        <>
+          <label>
+            <span>Name</span>
+            <input
+              class="text-field"
+              name="name"
+              defaultValue={signing.grant.name}
+              maxLength={80}
+              required
+            />
+          </label>
+          {ROLES.map((role) => (
+            <label key={role} class="role-choice">
+              <input
+                type="checkbox"
+                checked={roles.includes(role)}
+                onChange={({ currentTarget: { checked } }) =>
+                  setRoles(ROLES.filter((each) => (each === role ? checked : roles.includes(each))))
+                }
+              />
+              {ROLE_DESCRIPTIONS[role]}
+            </label>
+          ))}
+        </>
+      )}
+      <SecretField
+        key={secretName}
+        label={usesAdminKey ? "Administrator key" : "Your passphrase"}
+        name={secretName}
+      />
+    </RequestForm>
+  );
+}

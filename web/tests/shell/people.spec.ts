@@ -1,0 +1,119 @@
+import { readFile } from "node:fs/promises";
+import type { Page } from "@playwright/test";
+import { expect, test, waitUntilSaved } from "../support/fixtures";
+import type { TestPeer } from "../support/peer";
+import { SMALL_MANUAL } from "../support/shell";
+
+const PASSPHRASE = "correct horse";
+const TEXT = "Grease the wires.";
+
+async function postAsAdministrator(peer: TestPeer, path: string, fields: object) {
+  const body = { ...fields, adminKey: await readFile(peer.adminKeyFile, "utf8") };
+  return peer.api.requestJson<{ person: string; code: string }>("POST", path, { body });
+}
+
+async function enrolPerson(page: Page, code: string) {
+  await page.getByRole("button", { name: "Sign in" }).click();
+  const codeButton = page.getByRole("button", { name: "Use your code" });
+  await expect(codeButton.or(page.getByLabel("Enrolment code"))).toBeVisible();
+  if (await codeButton.isVisible()) await codeButton.click();
+  await page.getByLabel("Enrolment code").fill(code);
+  await page.getByLabel("New passphrase").fill(PASSPHRASE);
+  await page.getByLabel("Repeat the passphrase").fill(PASSPHRASE);
+  await page.keyboard.press("Enter");
+  await expect(page.getByRole("dialog")).toBeHidden();
+}
+
+async function appendText(page: Page, text: string) {
+  await page.locator("[data-text]").click();
+  await page.keyboard.press("End");
+  await page.keyboard.type(text);
+}
+
+test("a publisher who is added in the editor adds an author, who edits on another peer", async ({
+  startPeers,
+  openEditor,
+}) => {
+  const [first, second] = await startPeers(SMALL_MANUAL);
+  const node = await first.findNodeId(TEXT);
+  const [ada, ben] = [await openEditor(first, "A", node), await openEditor(second, "B", node)];
+  const addPerson = async (name: string, secretLabel: string, secret: string) => {
+    await ada.getByRole("button", { name: "Add a person" }).click();
+    await ada.getByLabel("Name", { exact: true }).fill(name);
+    await ada.getByLabel(secretLabel).fill(secret);
+    await ada.getByRole("button", { name: "Sign", exact: true }).click();
+    const code = await ada.getByLabel("Secret").inputValue();
+    await ada.getByRole("button", { name: "Done" }).click();
+    return code;
+  };
+  await ada.keyboard.press("Alt+5");
+  await enrolPerson(
+    ada,
+    await addPerson("Ada", "Administrator key", await readFile(first.adminKeyFile, "utf8")),
+  );
+  await expect(ben.getByText("Read only: sign in to edit.")).toBeVisible();
+  await appendText(ben, "ignored");
+  await enrolPerson(ben, await addPerson("Ben", "Your passphrase", PASSPHRASE));
+  await ben.getByRole("button", { name: "Sign out (Ben)" }).click();
+  await ben.getByRole("button", { name: "Sign in" }).click();
+  await ben.getByLabel("Passphrase").fill("not the passphrase");
+  await ben.keyboard.press("Enter");
+  await expect(ben.getByRole("dialog")).toContainText("passphrase is wrong");
+  await ben.getByLabel("Passphrase").fill(PASSPHRASE);
+  await ben.keyboard.press("Enter");
+  await expect(ben.getByRole("dialog")).toBeHidden();
+  await appendText(ben, "!");
+
+  await expect(ada.locator("[data-text]")).toContainText(`${TEXT}!`);
+  await ada.getByRole("group", { name: "Ben" }).click();
+  await expect(ada.getByRole("group", { name: "Ben" })).toContainText("Key on");
+  await ada.screenshot({ path: "/tmp/people.png" });
+  await ada.keyboard.press("Alt+6");
+  await expect(ada.getByRole("article", { name: /^Ben \(verified on / })).toBeVisible();
+});
+
+test("queued text keeps its author after another person signs in", async ({
+  startPeers,
+  openEditor,
+}) => {
+  const [peer] = await startPeers(SMALL_MANUAL, 1);
+  const node = await peer.findNodeId(TEXT);
+  const ada = await postAsAdministrator(peer, "/people", { name: "Ada", roles: ["author"] });
+  const ben = await postAsAdministrator(peer, "/people", { name: "Ben", roles: ["author"] });
+  const page = await openEditor(peer, null, node);
+  await enrolPerson(page, ada.code);
+  await page.route("**/api/v1/edits", (route) => route.abort());
+  await appendText(page, "aaa");
+  await page.getByRole("button", { name: "Sign out" }).click();
+  await enrolPerson(page, ben.code);
+  await appendText(page, "b");
+  await page.unroute("**/api/v1/edits");
+  await waitUntilSaved(page);
+
+  type History = { items: { author: string; text: string }[] };
+  const { items } = await peer.api.requestJson<History>("GET", `/nodes/${node}/history`);
+  expect(items.slice(0, 2).map(({ author, text }) => [author.split(" on ")[0], text])).toEqual([
+    ["Ben (verified", `${TEXT}aaab`],
+    ["Ada (verified", `${TEXT}aaa`],
+  ]);
+});
+
+test("text that a demotion refuses is shown, and the page becomes read-only", async ({
+  startPeers,
+  openEditor,
+}) => {
+  const [peer] = await startPeers(SMALL_MANUAL, 1);
+  const node = await peer.findNodeId(TEXT);
+  const ada = await postAsAdministrator(peer, "/people", { name: "Ada", roles: ["author"] });
+  const page = await openEditor(peer, null, node);
+  await enrolPerson(page, ada.code);
+  await page.route("**/api/v1/edits", (route) => route.abort());
+  await appendText(page, "145 Nm");
+  await postAsAdministrator(peer, `/people/${ada.person}/grants`, { roles: ["reader"] });
+  await page.unroute("**/api/v1/edits");
+
+  await expect(page.getByTestId("notices")).toContainText("role author. Your text: “145 Nm”");
+  await expect(page.getByText("Read only: Ada")).toBeVisible();
+  await waitUntilSaved(page);
+  expect((await peer.api.getNode(node)).text).toBe(TEXT);
+});
