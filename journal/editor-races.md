@@ -45,3 +45,9 @@ Only the notice was seen to fail; the rest were found by reading.
 
 One of the three randomized failures, with seed 10, reported a missing character before the test recorded its edits. Both the dropped keys and
 the unseen deletions fit it. It did not recur in 28 runs of that seed on the same code.
+
+## Races that a delay of 400 ms exposed
+
+One run of all browser tests with `KEEL_MAX_DELAY_MILLIS=400` failed 6 of 467. Three selected text that the page had not yet rendered, and two opened a release
+before their section had loaded. The sixth aborted a picture's request, after which the editor verifies its peer again and prints no export meanwhile;
+waiting for the section and the save, the first guess, did not help. A seventh test, which failed without any delay, exported a title before its save.

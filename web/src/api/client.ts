@@ -20,6 +20,10 @@ export class ApiError extends Error {
     super(message);
   }
 
+  get isRoleRefusal(): boolean {
+    return this.code === "sign_in_required" || this.code === "role_required";
+  }
+
   /** Whether the same request can succeed later. A retried edit must keep its idempotency key. */
   get isRetryable(): boolean {
     return [0, 408, 503, 507].includes(this.status) || this.code === "failed";

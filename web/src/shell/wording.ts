@@ -105,7 +105,7 @@ export function formatAuthor(author: string | null | undefined): string {
 
 export function formatNames(names: readonly string[]): string {
   const shown = names.length > 4 ? [...names.slice(0, 3), `${names.length - 3} others`] : names;
-  return new Intl.ListFormat("en-GB").format(shown.map(formatAuthor));
+  return new Intl.ListFormat("en-GB").format(shown);
 }
 
 export function formatTime(timeMillis: number): string {

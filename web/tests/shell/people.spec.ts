@@ -67,7 +67,6 @@ test("a publisher who is added in the editor adds an author, who edits on anothe
   await expect(ada.locator("[data-text]")).toContainText(`${TEXT}!`);
   await ada.getByRole("group", { name: "Ben" }).click();
   await expect(ada.getByRole("group", { name: "Ben" })).toContainText("Key on");
-  await ada.screenshot({ path: "/tmp/people.png" });
   await ada.keyboard.press("Alt+6");
   await expect(ada.getByRole("article", { name: /^Ben \(verified on / })).toBeVisible();
 });

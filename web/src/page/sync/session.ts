@@ -301,7 +301,7 @@ export class PageSession {
     const isPostponed = outcome instanceof ApiError && outcome.isRetryable;
     let count = batch && !isRace && !isPostponed ? batch.intentCount : 0;
     // The peer would also refuse the rest of that person's text, which one notice shows whole.
-    if (outcome instanceof ApiError && outcome.status === 403) {
+    if (outcome instanceof ApiError && outcome.isRoleRefusal) {
       const { personalToken } = intents[0]!;
       while (
         count < intents.length &&
@@ -470,6 +470,7 @@ export class PageSession {
         return value;
       } catch (error) {
         if (!(error instanceof ApiError)) throw error;
+        if (error.isRoleRefusal) return error;
         if (!error.isRetryable && error.status !== 401 && error.status !== 403) return error;
         this.setStallReason(error.message);
         await sleep(RETRY_DELAY_MILLIS);

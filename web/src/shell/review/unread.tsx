@@ -3,7 +3,7 @@ import type { ConflictGroupPage, UnreadPage, UnreadSection } from "../../api/rev
 import { preferences } from "../preferences";
 import { formatPath } from "../search";
 import { useQuery } from "../use-query";
-import { formatCount, formatNames, formatTime, formatTitle } from "../wording";
+import { formatCount, formatAuthor, formatNames, formatTime, formatTitle } from "../wording";
 import type { Workspace } from "../workspace";
 import { ChangeList, describeChange } from "./change-list";
 import { ActionButton, EmptyState, MissingEdits, NodeLink, Pager, QueryStatus } from "./parts";
@@ -129,7 +129,7 @@ function SectionCard({ workspace, item }: { workspace: Workspace; item: UnreadSe
         changes={changes}
         renderDetail={({ authors, timeMillis, affectsReader }) => (
           <>
-            {formatNames(authors)}, {formatTime(timeMillis)}{" "}
+            {formatNames(authors.map(formatAuthor))}, {formatTime(timeMillis)}{" "}
             {affectsReader && <span class="badge warning">you edited this</span>}
           </>
         )}
