@@ -59,11 +59,56 @@ final class LiveTyping {
     }
     Map<Integer, Long> firstIds =
         sentence.stream()
-            .flatMap(LiveTyping::streamUnseenChangeIds)
+            .flatMap(cell -> streamDisputedChangeIds(cell, branches))
             .collect(Collectors.toMap(PackedIds::getSiteIndex, id -> id, Math::min));
     long typistCount =
-        firstIds.values().stream().filter(id -> continuesKeys(sentence, branches, id)).count();
+        firstIds.values().stream()
+            .filter(id -> continuesKeys(sentence, branches, id))
+            .filter(id -> !changesWholeWords(sentence, branches, id))
+            .count();
     return typistCount >= Math.max(1, firstIds.size() - 1);
+  }
+
+  /**
+   * Returns whether the changes from {@code firstId} on only insert finished words, or remove a
+   * whole word of several characters. No other version then has an unfinished word of that site.
+   */
+  private static boolean changesWholeWords(
+      List<Cell> sentence, List<Branch> branches, long firstId) {
+    int site = PackedIds.getSiteIndex(firstId);
+    StringBuilder preceding = new StringBuilder();
+    StringBuilder removed = new StringBuilder();
+    StringBuilder inserted = new StringBuilder();
+    for (Cell cell : sentence) {
+      if (cell.countHolders(branches) == 0) {
+        continue;
+      }
+      if (isChangedBy(cell, site, branches)) {
+        (cell.hasRemoval() ? removed : inserted).append(cell.render());
+      } else if (removed.isEmpty() && inserted.isEmpty()) {
+        preceding.append(cell.render());
+      }
+    }
+    return !endsWithWord(preceding)
+        && (Words.findEnd(removed, 0) > 1
+            || (Words.findEnd(inserted, 0) > 0 && !endsWithWord(inserted)));
+  }
+
+  private static boolean endsWithWord(CharSequence text) {
+    return Words.findStart(text, text.length()) < text.length();
+  }
+
+  private static boolean isChangedBy(Cell cell, int site, List<Branch> branches) {
+    return streamDisputedChangeIds(cell, branches)
+        .anyMatch(id -> PackedIds.getSiteIndex(id) == site);
+  }
+
+  /** Omits the changes that only a superseded head has not seen. */
+  private static Stream<Long> streamDisputedChangeIds(Cell cell, List<Branch> branches) {
+    return cell.listChanges().stream()
+        .filter(Change::isAuthored)
+        .filter(change -> !branches.stream().allMatch(branch -> change.isSeenBy(branch.head())))
+        .map(Change::id);
   }
 
   /** Returns whether the changes from {@code firstId} on adjoin their site's preceding key. */
@@ -73,8 +118,7 @@ final class LiveTyping {
     boolean hasChanges = false;
     long precedingId = Long.MIN_VALUE;
     for (Cell cell : sentence) {
-      boolean isChanged =
-          streamUnseenChangeIds(cell).anyMatch(id -> PackedIds.getSiteIndex(id) == site);
+      boolean isChanged = isChangedBy(cell, site, branches);
       if (cell.text.length() > 0
           && cell.getSiteIndex() == site
           && cell.getLastId() >= firstId - MAX_KEYSTROKE_ID_DISTANCE) {

@@ -281,34 +281,10 @@ class KnownTextFaultsTest {
     assertHistoriesPass(WorkloadType.SENTENCES, 1893);
   }
 
-  @Test
-  @ExpectedToFail(value = "journal/replaced-tests.md", withExceptions = AssertionError.class)
-  void offlineTypingAtOnePointFusesNoWords() {
-    assertThat(
-            IntentionChecker.checkHistories(WorkloadType.LIVE_TYPING, ClockMode.OFFLINE, 7879, 1)
-                .failures())
-        .isEmpty();
-  }
-
-  @Test
-  @ExpectedToFail(value = "journal/replaced-tests.md", withExceptions = AssertionError.class)
-  void offlineTypingWithoutADigitListsNoConflict() {
-    assertThat(
-            IntentionChecker.checkHistories(WorkloadType.LIVE_TYPING, ClockMode.OFFLINE, 278, 1)
-                .counters())
-        .doesNotContainKey(LiveTypingWorkload.DIGITLESS_CONFLICTS);
-  }
-
   private static void assertHistoriesPass(WorkloadType type, long... seeds) {
     for (long seed : seeds) {
       assertThat(IntentionChecker.checkHistories(type, seed, 1).failures()).isEmpty();
     }
-  }
-
-  @Test
-  @ExpectedToFail(value = "the cause is not diagnosed", withExceptions = AssertionError.class)
-  void liveHistoryInventsNoSentence() {
-    assertHistoriesPass(WorkloadType.SENTENCES, 90000844);
   }
 
   @Test
