@@ -1,0 +1,122 @@
+# Journal
+
+One file for each design decision, with the options that were tried and their numbers. An entry describes the code of its time;
+the [docs](../README.md) describe the present product. Notes on single faults are in [bugs](bugs).
+
+## Merge rules
+
+- [Every choice is an entry](choices.md)
+- [A command carries the state at which its user began it](command-base.md)
+- [Taking both authors' changes](conflict-combination.md)
+- [Order under indents, headings and splits](crossed-gaps.md)
+- [Exact versions of a text](exact-text-versions.md)
+- [Merged cells: copy or move](merged-cells.md)
+- [One order detector (built, not merged)](order-detector.md)
+- [Order keys](order-keys.md)
+- [Enter while two people type before one word](own-version-split.md)
+- [Joining paragraphs](paragraph-join.md)
+- [Merge code reads no Unicode table of the JDK](pinned-unicode.md)
+- [Reverting anyone's edit](revert.md)
+- [A sentence with a digit is one unit](sentence-rule.md)
+- [Splits, joins and undo in the tree](split-families.md)
+- [Column identities](tables.md)
+- [The text rule](text-rule.md)
+- [Two people typing in one paragraph](two-typists.md)
+- [An undo inside a text conflict is skipped](undo-in-a-conflict.md)
+- [Conflicts within one word](word-conflicts.md)
+
+## Heals, saves and memory
+
+- [Merging a composition one block at a time](block-merge.md)
+- [The bytes of a composition](composition-codec.md)
+- [Composed operations](composition.md)
+- [The cost of an open editor's conflict refresh](conflict-cache.md)
+- [Heals and faults on 150 machines with shared Wi-Fi](heal-on-wifi.md)
+- [Where a heal spends its time](heal-time.md)
+- [The HTTP server and the export](http-server.md)
+- [Which JIT compiler a peer uses](jvm-compiler.md)
+- [Collector, heap and compiler settings](jvm-memory.md)
+- [Starting the JVM](jvm-start.md)
+- [The speed of a merge inside one peer](merge-speed.md)
+- [The cost of an edit in a long paragraph](paragraph-cost.md)
+- [CPU time of a receiver and of an idle peer](receiver-cpu.md)
+- [Requests on a small heap](request-memory.md)
+- [The tail of the save time](save-latency.md)
+- [The layout of the state](state-layout.md)
+- [The cost of tree resolution](tree-resolution.md)
+
+## Storage, history and joins of peers
+
+- [Backing up a running peer](backup.md)
+- [Directories that other programs change](disturbed-directories.md)
+- [Format version 2](format-migration.md)
+- [Reading the archives](history-archives.md)
+- [What keeps growing in the live records](history-growth.md)
+- [Resident memory of a manual with a long history](history-memory.md)
+- [The size of a live record after years of editing](history-record-size.md)
+- [Restart time of a manual with a long history](history-restart.md)
+- [Sending a checkpoint](history-transfer.md)
+- [How small a join can be after a long history](join-size-bound.md)
+- [A joiner that loses its source](join-witnesses.md)
+- [A second copy of the log](log-mirror.md)
+- [Pictures](pictures.md)
+- [What a release stores of its content](release-content.md)
+- [Releases and earlier states](releases.md)
+- [Retries after a start from an old copy](retries.md)
+- [Repairing damaged files](simulator-repair.md)
+- [Checkpoint tables](storage-checkpoints.md)
+- [The write-ahead log](storage-log.md)
+- [Unreadable pages and sectors](unreadable-data.md)
+- [Storage on Windows](windows-disk.md)
+
+## Network and access
+
+- [A device is known by its key, not its address](device-sightings.md)
+- [The archive, and operating a peer](distribution.md)
+- [What the divergence alarm compares](divergence-alarm.md)
+- [Who holds an edit](holders.md)
+- [Link credentials](links-credentials.md)
+- [Discovery by multicast DNS](links-discovery.md)
+- [The TLS provider, key type, selector and allocator for peer links](links-tls-provider.md)
+- [People, roles and sign-in](people.md)
+- [Catch-up on slow and shared links](replication-catch-up.md)
+- [How edits travel between peers](replication-dissemination.md)
+- [Noticing a heal](replication-overlay.md)
+- [The slowest peer of a heal](replication-slowest-peer.md)
+- [Revocation](revocation.md)
+
+## Editor
+
+- [What a command acts on](editor-commands.md)
+- [The editor when something else fails](editor-failures.md)
+- [Keystroke to paint](editor-page-latency.md)
+- [How the page stays in step with its peer](editor-page-sync.md)
+- [Races in the editor and its tests](editor-races.md)
+- [Full-text search](editor-search.md)
+- [The editor's shell](editor-shell.md)
+- [Undo across splits and restarts](editor-undo.md)
+- [What changed while I was away](unread-changes.md)
+
+## Import and export
+
+- [Speed of import and export](batch-speed.md)
+- [Valid DITA after any edit](formats-dita-repair.md)
+- [Mapping XML to nodes, and back to valid DocBook](formats-mapping.md)
+- [One presentation of a node](formats-presentation.md)
+- [The status of an edited S1000D module](module-status.md)
+- [Fitting the HTML export on a sheet](print-layout.md)
+
+## Tests, proofs and measurements
+
+- [The baseline](baseline.md)
+- [How the end-to-end benchmark measures](benchmark-method.md)
+- [A black-box history checker](checker-design.md)
+- [Measurements of the first release](first-release-measurements.md)
+- [Performance of the first release](first-release-performance.md)
+- [Checking intent without knowing the rules](intention-checker.md)
+- [Measuring the finished peer](performance-measurement.md)
+- [What to prove, and about what](proof-design.md)
+- [Proofs of composition and of intent](proof-intent.md)
+- [Review of the tests that 0.4.0 replaced](replaced-tests.md)
+- [The simulator](simulator-design.md)
+- [Tests on few or busy cores](test-reliability.md)
