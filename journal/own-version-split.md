@@ -18,8 +18,8 @@ It also stops two live, whole paragraphs that start with numbers from competing.
 | The three others | The line with the higher keys ends first. Both splits extend their own versions, but the merge still lists a conflict, also without a digit. The cause was not found. |
 
 The patch also tries to keep a [retyped last value](bugs/retyped-value-crosses-split.md) behind a split after a restart: the editor describes its text after a deletion,
-and the peer searches the emptied part for the erasure. Its test still gives "Fill tank 2 270" in the first paragraph; that cause was not found either.
-Neither result shows that the design cannot work.
+and the peer searches the emptied part for the erasure. Its test still gives "Fill tank 2 270" in the first paragraph; that note has the cause and the applied fix.
+These results do not show that a split of the own version cannot work.
 
 ## Other habits
 

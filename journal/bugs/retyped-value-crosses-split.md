@@ -10,5 +10,6 @@
 - **Failed attempt:** Following the removed text to either side of the break cut a word ("7" and "5") where Backspace had passed the break.
 - **Regression:** An independent tester of the fix (a model) got "300 250" where the deletion had become a hidden side. The peer now checks that the text is gone.
 - **Restart:** The peer forgets its cursors when it restarts. For a key against an outdated revision, it now takes the caret from its device's last tombstone there.
-- **Limit:** If the page's text equals the first part, as when the value ended the paragraph, the request equals that of a key typed there on purpose.
-  It would have to name the erasure. That field was not built.
+- **Last value:** If the value ended the paragraph, the page's text equals the first part, and its revision cannot be told from that of a key typed there on purpose.
+  After a deletion before an empty paragraph, the editor now describes its text, and the peer also searches the emptied part (`retyped-after-restart.spec.ts`).
+  That alone failed: `SeenVersion` took the head from before the restart for a colleague's, and applied the key first.

@@ -349,6 +349,7 @@ export class Draft {
       source: createLocalId(),
       seen,
       cursor,
+      followsDeletion: previous?.unfinishedWord?.isDeletion,
       ...origin,
     });
   }

@@ -2,7 +2,7 @@
 import { createRandomKey } from "../../api/client";
 import type { EditReply, NewNode, NodeId, Operation } from "../../api/types";
 import { resolveAnchor, type Anchor } from "../model/anchors";
-import type { PageModel, PageReply } from "../model/page-model";
+import { getSibling, type PageModel, type PageReply } from "../model/page-model";
 import { findRanges, hasSameCharacters } from "../model/runs";
 import {
   getTextNode,
@@ -143,6 +143,10 @@ function hasOtherText(model: PageModel, intent: Intent): intent is TextIntent {
   if (!("seen" in intent) || !intent.seen || !intent.anchor) return false;
   const holder = model.nodes.get(resolveAnchor(model, intent.anchor)!.node)!;
   if (intent.kind === "splitText" && holder.state !== "live") return false;
+  // The deletion may have emptied the second part of an unseen split.
+  const isRetypedAtEnd =
+    intent.kind === "splice" && intent.followsDeletion && intent.anchor.right.length === 0;
+  if (isRetypedAtEnd && getSibling(model, holder, 1)?.text === "") return true;
   return holder.id !== intent.anchor.node || !hasSameCharacters(holder.runs, intent.seen.runs);
 }
 

@@ -45,6 +45,8 @@ export type Change =
       cursor?: string;
       /** The name of `seen`, if the peer has issued one. */
       revision?: string;
+      /** Whether the previous splice of `cursor` only deleted. */
+      followsDeletion?: boolean;
       removed: Run[];
       text: string;
       source: string;

@@ -13,7 +13,6 @@ import keel.core.view.CachingView;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Keys that wait in the editor while their paragraph is split give what they give offline. */
 class DelayedTypingTest {
@@ -73,9 +72,7 @@ class DelayedTypingTest {
     assertThat(retypeAcrossRestart(" litres remain.")).isEqualTo("Fill tank 2 /270 litres remain.");
   }
 
-  /** See journal/bugs/retyped-value-crosses-split.md. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void retypedLastValueFollowsAnUnseenSplitAfterARestart() {
     assertThat(retypeAcrossRestart("")).isEqualTo("Fill tank 2 /270");
   }
@@ -86,12 +83,7 @@ class DelayedTypingTest {
     peer.splitText("t", "150", "u");
     "<<<".chars().forEach(key -> client.sendKey((char) key));
     peer.restart();
-    if (tail.isEmpty()) { // The editor's text equals the first part, so it names that revision.
-      peer.apply(
-          new Operation.Splice(peer.getId("t"), 12, 0, "270", peer.getRevision("t"), "cursor"));
-    } else {
-      "270".chars().forEach(key -> client.sendKey((char) key));
-    }
+    "270".chars().forEach(key -> client.sendKey((char) key));
     return readParagraphs(peer);
   }
 

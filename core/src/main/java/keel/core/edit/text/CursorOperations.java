@@ -52,7 +52,10 @@ public record CursorOperations(
   public void spliceText(Node node, Operation.Splice splice, String cursor) {
     TextOperations.Bound caret = revisions.cache.cursors.removeCaret(cursor);
     State state = revisions.cache.cursors.findState(cursor);
-    State ownVersion = findOwnVersion(node, splice, state);
+    State ownVersion =
+        state == null && appendsAfterRestart(node, splice)
+            ? null
+            : findOwnVersion(node, splice, state);
     if (ownVersion != null) {
       spliceOwnVersion(ownVersion, splice, cursor);
       return;
@@ -71,6 +74,18 @@ public record CursorOperations(
     TextLocation location = TextLocation.ofKey(edit.nodes, end.family(), end.key());
     revisions.cache.cursors.setState(
         cursor, new State(location.text(), location.offset(), listHeads(node).getFirst()));
+  }
+
+  /**
+   * Returns whether {@code splice} appends to a text that this device changed last, before a
+   * restart.
+   */
+  private boolean appendsAfterRestart(Node node, Operation.Splice splice) {
+    List<Entry.TextHead> heads = listHeads(node);
+    return heads.size() == 1
+        && edit.keys.isOwn(heads.getFirst().id())
+        && !edit.isOwnSite(heads.getFirst().id())
+        && splice.offset() == revisions.readCharacters(node, splice.revision()).length();
   }
 
   /** Returns the version that {@code splice} extends, or null if it applies to the merged text. */

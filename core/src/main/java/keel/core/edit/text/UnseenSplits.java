@@ -68,8 +68,14 @@ record UnseenSplits(EditContext edit, EditRevisions revisions) {
     }
     Revision.Part part = seen.findPartEndingAt(insertion.offset());
     int index = part.getIndex(insertion.offset());
-    KeyRange gap = new KeyRange(part.getKeyBefore(index), part.getKeyAt(index));
     Node family = edit.nodes.getNode(part.family());
+    int[] upper = part.getKeyAt(index);
+    if (upper != null && insertion.offset() == seen.length()) {
+      // A described text has no character by which it could name a part that it has emptied.
+      int rank = family.text.getRank(upper, edit.sites);
+      upper = rank < family.text.length() ? upper : null;
+    }
+    KeyRange gap = new KeyRange(part.getKeyBefore(index), upper);
     return family.<Entry.Tombstone>getList(EntryKind.TOMBSTONE).stream()
         .filter(each -> edit.keys.isOwn(each.id()) && !edit.isOwnSite(each.id()))
         .filter(each -> !each.characters().isEmpty() && gap.contains(each.key(), edit.sites))
