@@ -9,7 +9,8 @@ import keel.core.ByteReader;
 import keel.replication.wire.StateEnvelope;
 
 /**
- * Distinguishes a data directory from its plain copies. See journal/bugs/holders-of-plain-copies.md.
+ * Distinguishes a data directory from its plain copies. See
+ * journal/bugs/holders-of-plain-copies.md.
  *
  * @param location that of the latest start
  * @param copyIds the ids of the directories that this one descends from, and last its own
