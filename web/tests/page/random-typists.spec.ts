@@ -1,0 +1,110 @@
+/**
+ * Two typists on connected peers work in each other's paragraphs. The seed decides the keys, which
+ * of them cross on the link, and which precede the reply to an earlier key. Each step waits for its
+ * effects and sets the pages' clocks, so the machine's load does not change the order of events.
+ */
+import type { Page } from "@playwright/test";
+import { sleep } from "../../src/scheduling";
+import { expect, test, waitForConvergence } from "../support/fixtures";
+import type { TestPeer } from "../support/peer";
+import { listSeeds, Random } from "../support/random";
+import { SlowLink } from "../support/slow-link";
+import { createManual, createParagraph, placeCaret, readTexts } from "./support";
+import { Typist } from "./typist";
+
+const KEY_INTERVAL_MILLIS = 200;
+const MIN_INPUT_COUNT = 60;
+/** With KEEL_REAL_TIME=1 no step waits for its effects, so a seed does not determine the run. */
+const IS_REAL_TIME = process.env.KEEL_REAL_TIME === "1";
+
+async function listParagraphs(peer: TestPeer, section: string) {
+  return (await peer.exportNodes()).filter(({ parent }) => parent === section);
+}
+
+/** Ignores empty paragraphs, as a deleted one stays on the page while it holds the caret. */
+async function waitUntilPageEqualsPeer(page: Page, peer: TestPeer, section: string) {
+  await expect(async () => {
+    expect(await page.getByTestId("save-state").getAttribute("data-state")).toBe("saved");
+    const expected = (await listParagraphs(peer, section)).map(({ text }) => text);
+    expect((await readTexts(page)).filter(Boolean)).toEqual(expected.filter(Boolean));
+  }).toPass({ intervals: [40], timeout: 30_000 });
+}
+
+for (const seed of listSeeds("1-6")) {
+  test(`two typists keep each word whole, seed ${seed}`, async ({ startPeers, openEditor }) => {
+    const links = [new SlowLink(), new SlowLink()];
+    const peers = await startPeers(createManual(createParagraph("Start.")), 2, links);
+    const section = await peers[0].findNodeId("Pumps");
+    const node = await peers[0].findNodeId("Start.");
+    const trace: string[] = [];
+    let requestsReleased = Promise.resolve();
+    const typists = await Promise.all(
+      peers.map(async (peer, index) => {
+        const page = await openEditor(peer, `User ${index}`, section);
+        await page.route("**/edits", async (route) => {
+          await requestsReleased;
+          trace.push(`> ${index} ${route.request().postData()}`);
+          await route.continue();
+        });
+        await placeCaret(page, node);
+        // Without line wrapping, Home and End reach the ends of a paragraph.
+        await page.evaluate(() =>
+          document.styleSheets[0]!.insertRule("[data-text] { white-space: pre !important }"),
+        );
+        return new Typist(page, seed, index, MIN_INPUT_COUNT);
+      }),
+    );
+    const waitForPages = () =>
+      Promise.all(
+        typists.map(({ page }, index) => waitUntilPageEqualsPeer(page, peers[index]!, section)),
+      );
+    const startMillis = Date.now();
+    const sendInputs = async (step: number) => {
+      const caretNodes = await Promise.all(typists.map((typist) => typist.findCaretNode()));
+      const results = typists.map(async (typist, index) => {
+        const { page, inputs } = typist;
+        if (!IS_REAL_TIME) await page.clock.setFixedTime(startMillis + step * KEY_INTERVAL_MILLIS);
+        await typist.sendInput(inputs[step], caretNodes[1 - index]);
+        return `'${inputs[step] ?? ""}' → ${(await readTexts(page)).join("¶")}`;
+      });
+      const [lines] = await Promise.all([Promise.all(results), sleep(KEY_INTERVAL_MILLIS)]);
+      trace.push(lines.map((line) => line.padEnd(70)).join(" "));
+    };
+
+    const random = new Random(seed, typists.length);
+    for (let step = 0; typists.some(({ inputs }) => step < inputs.length);) {
+      if (IS_REAL_TIME) {
+        await sendInputs(step++);
+        continue;
+      }
+      let releaseRequests = () => {};
+      requestsReleased = new Promise((resolve) => (releaseRequests = resolve));
+      const resumeCallbacks = links.map((link) => link.pauseDelivery());
+      for (let count = random.drawItem([1, 1, 1, 2]); count > 0; count--) await sendInputs(step++);
+      releaseRequests();
+      await waitForPages();
+      for (const resumeDelivery of resumeCallbacks) resumeDelivery();
+      await waitForConvergence(...peers);
+      await waitForPages();
+      trace.push("");
+    }
+    await waitForPages();
+    await waitForConvergence(...peers);
+    await waitForPages();
+
+    const paragraphs = await listParagraphs(peers[0], section);
+    const splitWords = (texts: string[]) => texts.join(" ").split(/\s+/).filter(Boolean);
+    const texts = paragraphs.map(({ text }) => text);
+    const sides = paragraphs.flatMap(({ conflicts = [] }) => conflicts.flatMap((c) => c.values));
+    const typedWords = ["Start.", ...typists.flatMap(({ words }) => words)];
+    const [shownWords, sideWords] = [splitWords(texts), splitWords(sides)];
+    expect(
+      {
+        lost: typedWords.filter((word) => ![...shownWords, ...sideWords].includes(word)),
+        garbled: shownWords.filter((word) => !typedWords.includes(word)),
+        repeated: shownWords.filter((word, index) => shownWords.indexOf(word) < index),
+      },
+      [...trace, JSON.stringify({ texts, sides })].join("\n"),
+    ).toEqual({ lost: [], garbled: [], repeated: [] });
+  });
+}
