@@ -19,3 +19,9 @@ concurrent pairs of keys, concurrent whole texts) gave "1250" or split the exist
 - One key in flight during the undo of a split is saved. The dropped key is the one queued behind it.
 - The undo of 125 is applied if it was one insertion and the sentence has no other digit. Three keys are three edits, and the undo of the last
   would leave a digit in a changed sentence, so the peer skips it.
+
+## The caret after a skipped undo
+
+`UndoHistory.revertStep` returns the step's selection before the peer replies. It now records the previous selection, which the page restores
+if the reply lists that node as skipped and the user has not moved the caret. Applied undos are unchanged.
+The undo of 125 is still skipped, so typing 130 next still joins the numbers. That and the other four faults are open.

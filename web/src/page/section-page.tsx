@@ -276,7 +276,11 @@ export class SectionPage implements Page {
       this.host.reportSavedEdit(reply.edit);
       editor.applyAliases(aliases);
       this.clipboard.applyAliases(aliases);
-      if (reply.skipped?.length) this.host.showNotice(SKIPPED_UNDO_NOTICE);
+      if (reply.skipped?.length) {
+        const { history, selection } = editor;
+        editor.selection = history.restoreSkippedSelection(saved[0]!, reply.skipped, selection);
+        this.host.showNotice(SKIPPED_UNDO_NOTICE);
+      }
     }
     this.clipboard.handleRead(session.model, saved);
     if (this.followedSection === session.model.section) this.followedSection = null;

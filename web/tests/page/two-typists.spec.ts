@@ -71,7 +71,6 @@ test("a skipped undo does not move the caret", async ({ openTypists }) => {
   await expectTexts(ann.page, ["Set valve 2 to 125 bar now"]);
   await ann.typeText(" or 130");
 
-  test.fail();
   await ann.expectExport("para:Set valve 2 to 125 or 130 bar now");
 });
 

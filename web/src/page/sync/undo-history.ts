@@ -2,6 +2,7 @@
  * This tab's undo and redo stacks. The peer reverts a saved step, keeping others' later changes;
  * a step that was never sent is just taken out of the queue.
  */
+import type { NodeId } from "../../api/types";
 import type { AnchoredSelection } from "../model/anchors";
 import { applyAliases, createLocalId, type Aliases, type Intent } from "./intents";
 import type { PageSession } from "./session";
@@ -14,10 +15,17 @@ interface Step {
   withdrawn?: Intent[];
 }
 
+interface SelectionChange {
+  before: AnchoredSelection;
+  after: AnchoredSelection;
+}
+
 const MAX_STEP_COUNT = 200;
 
 export class UndoHistory {
   private readonly stacks = { undo: [] as Step[], redo: [] as Step[] };
+  /** The selections before and after the command that queued each undo intent. */
+  private readonly selectionChanges = new WeakMap<Intent, SelectionChange>();
 
   onWithdrawal?: (intents: readonly Intent[]) => void;
 
@@ -54,10 +62,33 @@ export class UndoHistory {
       this.onWithdrawal?.(inverse.withdrawn);
     } else {
       inverse.group = createLocalId();
-      this.session.addIntent({ kind: "undo", undoneGroup: step.group, group: inverse.group });
+      const undo: Intent = { kind: "undo", undoneGroup: step.group, group: inverse.group };
+      this.session.addIntent(undo);
+      if (selection && step.selection) {
+        this.selectionChanges.set(undo, { before: selection, after: step.selection });
+      }
     }
     this.stacks[direction === "undo" ? "redo" : "undo"].push(inverse);
     return step.selection ?? selection;
+  }
+
+  /**
+   * Returns the selection from before `undo` if `skipped` has its node and `selection` is still the
+   * one that `undo` set. Otherwise returns `selection`.
+   */
+  restoreSkippedSelection(
+    undo: Intent,
+    skipped: readonly NodeId[],
+    selection: AnchoredSelection | null,
+  ): AnchoredSelection | null {
+    const change = this.selectionChanges.get(undo);
+    if (!change || !skipped.includes(change.before.head.node)) return selection;
+    // A queued undo that is skipped too must restore the same selection.
+    for (const intent of this.session.queue.intents) {
+      const laterChange = this.selectionChanges.get(intent);
+      if (laterChange?.before === change.after) laterChange.before = change.before;
+    }
+    return selection === change.after ? change.before : selection;
   }
 
   applyAliases(aliases: Aliases): void {
