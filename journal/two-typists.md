@@ -53,8 +53,5 @@ and two insertions around one of their words combined. A site's text is now olde
 
 ## Open
 
-In `sentences` seed 1893, a conflict is stored while its sentence has no digit, so it covers only the disputed words. A concurrent undo then restores a number,
-and the range does not grow to the sentence. `KnownTextFaultsTest` has that history.
-
 In the other two real-time failures, both users typed in one word, and one pressed Enter. A split stores the merge, so a word stayed unfinished or fused,
 while a side of the listed conflict had it whole. A split that extends its author's own version was not built. `LiveTypingTest` has the smallest case.

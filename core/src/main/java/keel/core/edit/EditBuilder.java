@@ -145,6 +145,11 @@ public final class EditBuilder {
               ? null
               : new BaseVersion(edit, base.version(), base.ownEdits(), workspace.undoHistory());
     }
+    for (Operation operation : operations) {
+      if (operation instanceof Operation.Undo undo) {
+        textReverter.extendSidesForDigits(findInverses(undo.edit()));
+      }
+    }
     SpanDivider divider = new SpanDivider(workspace.view());
     for (Operation requested : operations) {
       if (!SpanDivider.maySeparateRows(requested)) {
@@ -440,6 +445,7 @@ public final class EditBuilder {
     edit.includesUndoneEdit = id -> revert.isReverted().test(edit.sites.unpack(id));
     edit.undoingAuthor = id -> edit.hasSpent(id) || edit.includesUndoneEdit.test(id);
     List<Inverse> inverses = InverseDecoder.decode(revert.inverses(), edit.sites);
+    textReverter.extendSidesForDigits(inverses);
     CopiedCellReverter copiedCells = new CopiedCellReverter(edit, workspace.view(), inverses);
     applyInverses(inverses);
     copiedCells.updateCopies(operation -> applyOperation("", operation));

@@ -275,22 +275,10 @@ class KnownTextFaultsTest {
         .isEmpty();
   }
 
-  @Test
-  @ExpectedToFail(value = "journal/two-typists.md", withExceptions = AssertionError.class)
-  void undoThatRestoresADigitExtendsTheConflictToItsSentence() {
-    assertHistoriesPass(WorkloadType.SENTENCES, 1893);
-  }
-
   private static void assertHistoriesPass(WorkloadType type, long... seeds) {
     for (long seed : seeds) {
       assertThat(IntentionChecker.checkHistories(type, seed, 1).failures()).isEmpty();
     }
-  }
-
-  @Test
-  @ExpectedToFail(value = "the cause is not diagnosed", withExceptions = AssertionError.class)
-  void tracedCharactersFormNoNewWordInASide() {
-    assertHistoriesPass(WorkloadType.TRACED_CHARACTERS, 90000162);
   }
 
   @Test

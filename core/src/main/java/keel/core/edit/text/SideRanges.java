@@ -123,6 +123,21 @@ final class SideRanges {
         : ranges;
   }
 
+  /**
+   * Extends the sides in the sentence of {@code range} over it, unless it has a digit already. Call
+   * it before an undo restores one there, while the words of the sentence are whole.
+   */
+  static void extendOverSentence(EditContext edit, SplicedRange range) {
+    TextLocation start = range.locateStart(edit.nodes);
+    SideRanges ranges = new SideRanges(edit, start.text(), start.offset(), start.offset());
+    for (Located side : ranges.sides) {
+      TextSides entry = ranges.readOpenSides(side);
+      if (ranges.before != null && hasDigitlessPartialSide(entry, start.text(), side.span)) {
+        ranges.tryExtendOverSentence(side, entry, ranges.before, start.text());
+      }
+    }
+  }
+
   /** Call it after the splice. */
   void updateSides() {
     if (before != null) {
@@ -136,17 +151,20 @@ final class SideRanges {
     }
   }
 
-  private void updateSide(Located side, Span current, SideReader old, Revision after) {
+  private TextSides readOpenSides(Located side) {
     TextSides stored = side.item.content();
-    TextSides entry =
-        stored.withSides(
-            new SideIndex(edit.nodes.getNode(side.item.family())).listOpenSides(stored));
+    return stored.withSides(
+        new SideIndex(edit.nodes.getNode(side.item.family())).listOpenSides(stored));
+  }
+
+  private void updateSide(Located side, Span current, SideReader old, Revision after) {
+    TextSides entry = readOpenSides(side);
     Span span = side.span;
     int growth = after.length() - old.text().length();
     int shift = from < span.to() ? growth : 0;
     String inserted = after.subSequence(from, to + growth);
     boolean hasDigit = hasDigit(entry, old.text(), span.from(), span.to());
-    if (!hasDigit
+    if ((!hasDigit || hasDigitlessPartialSide(entry, old.text(), span))
         && startsNumber(old.text(), inserted)
         && tryExtendOverSentence(side, entry, old, after)) {
       return;
@@ -188,6 +206,18 @@ final class SideRanges {
   }
 
   /**
+   * Returns whether {@code span} is only a part of its sentence, which a side of {@code entry}
+   * would leave without a digit.
+   */
+  private static boolean hasDigitlessPartialSide(TextSides entry, Revision text, Span span) {
+    String rest =
+        text.subSequence(Sentences.findStart(text, span.from()), span.from())
+            + text.subSequence(span.to(), Sentences.findEnd(text, span.to()));
+    return !Words.split(rest).isEmpty()
+        && entry.sides().stream().anyMatch(side -> !Words.hasDigit(rest + side.text()));
+  }
+
+  /**
    * Returns whether the splice, which does not touch {@code span}, changes a finished word of its
    * sentence.
    */
@@ -201,7 +231,9 @@ final class SideRanges {
             : Sentences.findStart(old, span.from()) < end)
         && !Words.split(after.subSequence(start, end + after.length() - old.length()))
             .containsAll(Words.split(old.subSequence(start, end)))
-        && !(to - from <= 1 && isBeingTyped(old, Math.max(0, start - 1), end));
+        && !(to - from <= 1
+            && to <= Words.findEnd(old, from) // Erasing a space fuses two finished words.
+            && isBeingTyped(old, Math.max(0, start - 1), end));
   }
 
   /** Returns false for a digit that continues a word, which would be unfinished in the sides. */

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import keel.core.NodeState;
+import keel.core.conflict.TextConflicts;
 import keel.core.edit.context.ChildKeys;
 import keel.core.edit.context.EditContext;
 import keel.core.paragraph.TextDifference;
@@ -55,6 +56,24 @@ public final class TextReverter {
     this.texts = texts;
     sideOperations = sides;
     this.marks = new MarkReverter(edit, marks);
+  }
+
+  /**
+   * Extends the sides in each sentence in which {@code inverses} restore a digit. Call it before
+   * the request's first undo, which may leave a word unfinished.
+   */
+  public void extendSidesForDigits(List<Inverse> inverses) {
+    for (Inverse inverse : inverses) {
+      if (inverse instanceof Inverse.RevertSplice splice
+          && Words.hasDigit(splice.removed().getCharacters())) {
+        Node family = edit.nodes.findVisibleNode(splice.node());
+        if (family != null && TextConflicts.mayHaveConflict(family)) {
+          edit.texts.openText(family);
+          SideRanges.extendOverSentence(
+              edit, SplicedRange.of(family, splice.removed(), splice.inserted(), edit.sites));
+        }
+      }
+    }
   }
 
   /** Starts the undo of one edit, and returns those of its {@code inverses} that it must apply. */

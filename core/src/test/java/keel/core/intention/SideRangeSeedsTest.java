@@ -1,0 +1,60 @@
+package keel.core.intention;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import keel.core.intention.IntentionChecker.WorkloadType;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** See journal/intention-runs-text.md. */
+class SideRangeSeedsTest {
+  @Test
+  void undoThatRestoresADigitExtendsTheConflictToItsSentence() {
+    assertHistoriesPass(WorkloadType.SENTENCES, ClockMode.LIVE, 1893, 200012706);
+    assertHistoriesPass(WorkloadType.SENTENCES, ClockMode.OFFLINE, 200029547, 200021889);
+  }
+
+  @Test
+  void tracedCharactersFormNoNewWordInASide() {
+    assertHistoriesPass(WorkloadType.TRACED_CHARACTERS, ClockMode.LIVE, 90000162);
+    assertHistoriesPass(WorkloadType.SURROGATE_PAIRS, ClockMode.LIVE, 200032397);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void sideKeepsTheWordBeforeItsRemovedLowerBound() {
+    assertHistoriesPass(WorkloadType.SENTENCES, ClockMode.OFFLINE, 200022495, 200043683);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void extendedSideKeepsAJoinedWord() {
+    assertHistoriesPass(WorkloadType.CHARACTERS, ClockMode.LIVE, 200039489, 200027451, 200042867);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void extendedSideHasNoPartlyErasedWord() {
+    assertHistoriesPass(
+        WorkloadType.TRACED_CHARACTERS, ClockMode.LIVE, 200024670, 200003912, 200009387, 200013765);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void conflictAcrossCompetingSplitsDoublesNoWord() {
+    assertHistoriesPass(WorkloadType.TRACED_WORDS, ClockMode.LIVE, 200023177);
+    assertHistoriesPass(WorkloadType.TRACED_CHARACTERS, ClockMode.OFFLINE, 200006063);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void undoBesideAMergedJoinAddsNoSpace() {
+    assertHistoriesPass(WorkloadType.TRACED_CHARACTERS, ClockMode.LIVE, 200045464, 200033859);
+  }
+
+  private static void assertHistoriesPass(WorkloadType type, ClockMode clockMode, long... seeds) {
+    for (long seed : seeds) {
+      assertThat(IntentionChecker.checkHistories(type, clockMode, seed, 1).failures()).isEmpty();
+    }
+  }
+}

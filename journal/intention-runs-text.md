@@ -1,0 +1,49 @@
+# 50,000 histories of each text workload
+
+The first seed, 200,000,000, was chosen beforehand. No rule of the checker changed.
+
+## Violations before the fixes
+
+| Workload | Live | Offline |
+| --- | --- | --- |
+| `sentences`, shown | 69 | 0 |
+| `sentences`, in a side | 9 | 14 |
+| `live_typing` | 0 | 3 |
+| `characters` | 3 | 3 |
+| `traced_words` | 1 | 1 |
+| `traced_characters` | 6 | 4 |
+| `surrogate_pairs` | 6 | 4 |
+| `words`, `quantities`, both replacement and both range workloads | 0 | 0 |
+
+## Fixed causes
+
+| Cause | Violations | Fix |
+| --- | --- | --- |
+| `continuesSeenTyping` accepted any change beside an author's latest key, also the undo or replacement of a whole word. | 57 | A change of whole words leaves no word unfinished, so the sentence rule applies. |
+| It counted changes that only a superseded third head had not seen, so the author of a sentence was its typist. | 12 | It reads only the changes by which the remaining branches differ. |
+| Two offline spaces at one point were one change made twice. The hidden one's typist continued before the shown one: "it.aaa". | 3 | Spaces that divide no word are all kept, as for live typists. That can show two spaces. |
+| An undo restored a digit beside a side of a few words. | 4 | The sides are extended over the sentence before the request's first undo, while its words are whole. That reads the inverses twice. |
+| A digit in the shown side kept a new number from extending a side without one (`sentences` 1893). | 0 | The condition applies to each side. |
+| Erasing one's latest space counted as typing, so a side later got the fused word. | 2 | That erasure extends the sides. |
+
+The live exception is still wider than typing at one point: keys inside an unfinished word combine with one other author's insertion in that sentence.
+The `sentences` workload delivers only whole words, so it does not test that.
+
+## Failed attempt
+
+If the space at a side's bound is removed, the range takes in the next word, which the side lacks (19 violations of `sentences`).
+Adding that word when the conflict is read, as for a join, fixed 17, but doubled a word in `hot_paragraph` seed 24.
+The upper bound is a matter for `SideExtender`, which knows the versions.
+
+## Remainder
+
+`SideRangeSeedsTest` has these seeds. The causes are read from the minimized histories, and no fix has confirmed them.
+`surrogate_pairs` fails on the seeds of `traced_characters`.
+
+| Cause | Violations | Conflict listed |
+| --- | --- | --- |
+| An undo removes the space at a side's lower bound, and the side lacks the preceding word. | 3 of those 19 | Yes |
+| A side is extended past a word that a join fused with its range. It loses that word, and gets a partly erased one. | 6 | Yes |
+| A word is erased key by key, and only a later key extends the side over it. | 10 | Yes |
+| A conflict spans competing splits, and a choice or a stale splice shows a word in both paragraphs. | 4 | Yes |
+| A merge puts a space between a join and concurrent typing, and an undo keeps or doubles it. No word changes. | 6 | No |
