@@ -1,4 +1,6 @@
-# Java and the proved model differ on a resumed join (open)
+# Java and the proved model differ on a resumed join
+
+[Settled later](../resumed-joins.md).
 
 - **Found by:** `LeanDifferentialTest`, when a change of child keys altered the history of seed 30. Five of the seeds 600 to 1799, which CI does not run,
   failed before that change. Only seed 30 was diagnosed.

@@ -1,3 +1,4 @@
+import Keel.Deletions
 import Keel.Parts
 import Keel.TextMerger
 
@@ -58,13 +59,39 @@ def listConnectedFamilies (s : State) : (depth : Nat) → List Id → List Id
     listConnectedFamilies s depth
       (families ++ (links.filter (·.any (· ∈ families))).flatten).eraseDups
 
-/-- Someone has ended `join`, or its author saw each entry that could override it. -/
+/-- The join in effect: the last one, if the member is deleted by joins alone. -/
+def findJoin (s entries : State) (forest : Forest) (visibleNodes : List Id) (member : Id) :
+    Option Entry :=
+  let family := getTextFamily s member
+  let own := selectNode entries member
+  let markers := listMarkers own
+  let joins := s.filter fun e =>
+    e.kind = .join ∧ e.node = family ∧ e.reference = member ∧ markers.any (·.id = e.moveId)
+  if member ∉ visibleNodes ∧ markers.all (fun marker => joins.any (·.moveId = marker.id)) ∧
+    isObserved own markers (forest.findPlacement member) then joins.getLast? else none
+
+/-- The tombstones by which authors of the text recorded that `join` was not in effect. -/
+def listJoinEnds (s : State) (join : Entry) : List Entry :=
+  (listKind (listFamilyEntries s join.reference) .tombstone).filter (·.reference = join.moveId)
+
+/-- `join` is in effect again after an end, and no later edit of the text has recorded that in a join
+context. The author of the stored text saw two paragraphs, so their words must not fuse. -/
+def isResumedJoin (s : State) (join : Entry) : Bool :=
+  let ends := listJoinEnds s join
+  !ends.isEmpty &&
+    (s.all fun start => start.kind ≠ .other || start.reference ≠ join.moveId ||
+      ends.any (!covers start.context ·.id)) &&
+    (s.any fun marker => marker.kind = .delete && marker.id = join.moveId) &&
+    (findJoin s (listEffective s) (resolveForest s) (resolveVisibleTree s).nodes join.reference).any
+      (·.moveId = join.moveId)
+
+/-- `join` is not resumed, and someone has ended it or its author saw each entry that could override it. -/
 def isUncontendedJoin (s : State) (join : Entry) : Bool :=
   let family := getTextFamily s join.reference
-  s.any (fun e => e.node = family ∧ e.kind = .tombstone ∧ e.reference = join.moveId) ||
+  !isResumedJoin s join && (!(listJoinEnds s join).isEmpty ||
     s.any fun marker => marker.kind = .delete && marker.id = join.moveId && s.all fun e =>
       !e.kind.isRanged || e = marker || marker.coversId e.id ||
-        e.family ≠ some join.reference && getTextFamily s e.node ≠ family
+        e.family ≠ some join.reference && getTextFamily s e.node ≠ family)
 
 /-- The texts that joins connect to that of `member` have one head, and no contended join. -/
 def isUncontendedText (s : State) (member : Id) : Bool :=

@@ -28,17 +28,6 @@ def listTextMembers (s : State) (family : Id) : List Id :=
 def findNextMember (s : State) (member : Id) : Option Id :=
   ((listTextMembers s (getTextFamily s member)).dropWhile (· ≠ member))[1]?
 
-/-- The join in effect: the last one, if the member is deleted by joins alone. -/
-def findJoin (s entries : State) (forest : Forest) (visibleNodes : List Id) (member : Id) :
-    Option Entry :=
-  let family := getTextFamily s member
-  let own := selectNode entries member
-  let markers := listMarkers own
-  let joins := s.filter fun e =>
-    e.kind = .join ∧ e.node = family ∧ e.reference = member ∧ markers.any (·.id = e.moveId)
-  if member ∉ visibleNodes ∧ markers.all (fun marker => joins.any (·.moveId = marker.id)) ∧
-    isObserved own markers (forest.findPlacement member) then joins.getLast? else none
-
 /-- The joins in effect, in the order of their members' positions. -/
 def listJoins (s : State) (tree : Tree) : List Entry :=
   let forest := resolveForest s

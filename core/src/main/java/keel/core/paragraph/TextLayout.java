@@ -241,7 +241,9 @@ final class TextLayout {
         if (getTarget(join) == previous) {
           lifetimes.add(own);
         } else if (nodes.getRules() == MergeRules.FORMAT_2
-            || precedesInParagraph(getTarget(join), member)) {
+            || (precedesInParagraph(getTarget(join), member)
+                && !mayBeReordered(previous)
+                && !mayBeReordered(member))) {
           lifetimes.addAll(restrictToJoinOf(previous, own));
           if (nodes.getRules() != MergeRules.FORMAT_2) {
             listEndedPeriods(versions, join)
@@ -254,6 +256,21 @@ final class TextLayout {
       lifetimes.replaceAll(familiesByMember.get(previous)::restrictToViewers);
     }
     return lifetimes;
+  }
+
+  /**
+   * Returns whether an undo that a joiner did not see has changed the position of {@code member}.
+   * Positions order the texts that are joined to one target, and no head records that order.
+   */
+  private boolean mayBeReordered(long member) {
+    if (nodes.getRules().compareTo(MergeRules.FORMAT_4) < 0
+        || joins.getIndex(familiesByMember.get(member).family.id).listJoinsOf(member).isEmpty()) {
+      return false;
+    }
+    Node node = nodes.getNode(member);
+    return node.getList(EntryKind.UNDO).stream()
+        .anyMatch(
+            undo -> node.getDeleteMarkers().stream().anyMatch(join -> !join.covers(undo.id())));
   }
 
   private boolean precedesInParagraph(long first, long second) {

@@ -15,7 +15,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Runs seeded histories through the Java core and through the proved Lean definitions. {@code
@@ -64,9 +63,6 @@ class LeanDifferentialTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/resumed-join-differs-from-proof.md",
-      withExceptions = AssertionError.class)
   void javaCoreAgreesOnTheTextOfAResumedJoin() {
     compareHistory(684);
   }

@@ -220,6 +220,10 @@ record LeanEncoder(SiteTable sites) {
         fields.textFamily = join.family();
         fields.family = join.nextMember();
       }
+      case Entry.JoinContext start -> {
+        fields.reference = start.markerId();
+        fields.context = start.context();
+      }
       case Entry.TextHead head -> {
         fields.timestamp = head.timestamp();
         fields.context = head.context();

@@ -197,7 +197,6 @@ class KnownTextFaultsTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void reorderedJoinsOfOneTargetFuseNoWords() {
     assertHistoriesPass(WorkloadType.TRACED_CHARACTERS, 12008614);
   }

@@ -10,7 +10,6 @@ import keel.core.Operation;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A join that names its author's version forms no word that the author did not see. */
 class DelayedJoinTest {
@@ -78,9 +77,6 @@ class DelayedJoinTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/delayed-join-fuses-numbers.md",
-      withExceptions = AssertionError.class)
   void redoneChangeDoesNotSeparateTheWord() {
     List<Peer> peers = Scenario.createPeers("P(a'Use 12' b'56 Nm')", 2);
     Id change = peers.getFirst().replaceText("b", "56", "88");
@@ -92,6 +88,17 @@ class DelayedJoinTest {
     joinText(peers.getLast(), version);
 
     assertThat(peers.getLast().getText("a")).isEqualTo("Use 1288 Nm");
+  }
+
+  @Test
+  void unseenEqualDeletionDoesNotSeparateTheWord() {
+    List<Peer> peers = Scenario.createPeers("P(a'Use 12' b'56 Nm')", 2);
+    peers.forEach(peer -> peer.replaceText("b", "6", ""));
+    List<Id> version = readVersion(peers.getLast());
+    Peer.synchronize(peers);
+    joinText(peers.getLast(), version);
+
+    assertThat(peers.getLast().getText("a")).isEqualTo("Use 125 Nm");
   }
 
   private static Id joinText(Peer peer, List<Id> version) {

@@ -10,7 +10,6 @@ import keel.core.Id;
 import keel.core.Operation;
 import keel.core.Position;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Neither an undo nor the resolution of a {@code changed_order} conflict gives an order that nobody
@@ -64,9 +63,6 @@ class RestoredOrderTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/restored-order-is-wrong.md",
-      withExceptions = AssertionError.class)
   void undoneJoinToTheParentPassesNoConcurrentSubstep() {
     assertUndoneJoinKeepsOrder(false);
   }

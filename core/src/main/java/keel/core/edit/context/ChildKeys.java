@@ -261,7 +261,10 @@ public record ChildKeys(EditContext edit) {
 
   private ChildGap skipJoinedNodes(Node parent, int index, long excluded, ChildGap gap) {
     int leftIndex = index > 0 && parent.getChild(index - 1) == excluded ? index - 2 : index - 1;
-    Node left = leftIndex < 0 ? null : edit.nodes.findVisibleNode(parent.getChild(leftIndex));
+    if (leftIndex < 0) {
+      return skipJoinedChildren(parent, gap);
+    }
+    Node left = edit.nodes.findVisibleNode(parent.getChild(leftIndex));
     if (left == null || !Joins.hasJoinInFamily(edit.nodes, left)) {
       return gap;
     }
@@ -271,6 +274,21 @@ public record ChildKeys(EditContext edit) {
             .placement
             .key();
     return edit.keys.isOrdered(gap.left(), key) ? new ChildGap(key, gap.right()) : gap;
+  }
+
+  /**
+   * The text of a child that is joined to {@code parent} precedes {@code firstGap}, and so must its
+   * key.
+   */
+  private ChildGap skipJoinedChildren(Node parent, ChildGap firstGap) {
+    ChildGap gap = firstGap;
+    for (Node member : Joins.listMembers(edit.nodes, parent)) {
+      if (member.placement.family() == parent.childFamily
+          && new KeyRange(gap.left(), gap.right()).contains(member.placement.key(), edit.sites)) {
+        gap = new ChildGap(member.placement.key(), gap.right());
+      }
+    }
+    return gap;
   }
 
   /** Returns the visible node before the listed {@code node} in its parent, or null. */

@@ -1,5 +1,8 @@
 package keel.core.edit.tree;
 
+import it.unimi.dsi.fastutil.longs.LongArraySet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import keel.core.edit.context.BaseVersion;
@@ -15,6 +18,9 @@ import keel.core.tree.TextSlice;
 
 /** Compares the word that a delayed join forms with the one that it formed in {@code version}. */
 record JoinJunction(EditContext edit, BaseVersion version) {
+  /** A character is in {@code version} if at least one of its {@code copies} is. */
+  private record SeenCharacter(char value, LongSet copies) {}
+
   boolean formsUnseenWord(NodeText first, NodeText second) {
     String word = findFusedWord(first.getCharacters(), second.getCharacters());
     return !word.isEmpty()
@@ -31,30 +37,47 @@ record JoinJunction(EditContext edit, BaseVersion version) {
   private String readSeenText(NodeText text) {
     StringBuilder result = new StringBuilder();
     for (TextSlice slice : text.listSlices()) {
-      NavigableMap<int[], Character> seen =
+      NavigableMap<int[], SeenCharacter> seen =
           new TreeMap<>((first, second) -> OrderKeys.compare(first, second, edit.sites));
-      slice.getText().forEachRun((run, characters) -> addSeenCharacters(run, characters, seen));
-      for (Entry.Tombstone tombstone : slice.family().listTombstones()) {
-        for (int index = 0; index < tombstone.characters().length(); index++) {
-          Run removed = tombstone.toRun().slice(index, index + 1);
-          if (!hasSeen(tombstone.getRemovalId(index))
-              && slice.range().contains(removed.key(), edit.sites)) {
-            addSeenCharacters(removed, tombstone.characters().substring(index, index + 1), seen);
-          }
-        }
+      slice.getText().forEachRun((run, characters) -> addSeenCopies(run, characters, seen));
+      List<Entry.Tombstone> tombstones = slice.family().listTombstones();
+      for (Entry.Tombstone tombstone : tombstones) {
+        String characters = tombstone.characters();
+        Run run = new Run(tombstone.key(), characters.length(), new long[] {tombstone.copy()});
+        addSeenCopies(run, characters, seen);
       }
-      seen.values().forEach(result::append);
+      tombstones.forEach(tombstone -> applySeenRemovals(tombstone, seen));
+      seen.forEach(
+          (key, character) -> {
+            if (!character.copies.isEmpty() && slice.range().contains(key, edit.sites)) {
+              result.append(character.value);
+            }
+          });
     }
     return result.toString();
   }
 
-  private void addSeenCharacters(Run run, String characters, NavigableMap<int[], Character> seen) {
+  private void addSeenCopies(Run run, String characters, NavigableMap<int[], SeenCharacter> seen) {
     for (int index = 0; index < run.length(); index++) {
       Run character = run.slice(index, index + 1);
+      char value = characters.charAt(index);
       for (long copy : run.copies()) {
         if (hasSeen(copy == Run.ORIGINAL ? character.getNewestId() : copy)) {
-          seen.put(character.key(), characters.charAt(index));
+          seen.computeIfAbsent(character.key(), _ -> new SeenCharacter(value, new LongArraySet(1)))
+              .copies
+              .add(copy);
         }
+      }
+    }
+  }
+
+  private void applySeenRemovals(
+      Entry.Tombstone tombstone, NavigableMap<int[], SeenCharacter> seen) {
+    Run run = tombstone.toRun();
+    for (int index = 0; index < run.length(); index++) {
+      SeenCharacter character = seen.get(run.getKey(index));
+      if (character != null && hasSeen(tombstone.getRemovalId(index))) {
+        character.copies.remove(tombstone.copy());
       }
     }
   }
