@@ -1497,6 +1497,10 @@ components:
         edit: { type: string }
         author: { type: string }
         fields: { type: array, items: { $ref: "#/components/schemas/RevertField" } }
+        base:
+          description: As in `POST /edits`. A later change of a selected value is 409 `stale_base`, and a later move is a conflict.
+          type: object
+          properties: { version: { type: string } }
     NamedChange:
       description: >-
         `source` is the former parent, or the node that this one was split from or joined to.

@@ -37,6 +37,8 @@ The outline's own undo stacks are gone: they made the toolbar's Undo skip a move
 `web/tests/shell/command-base.spec.ts` has 13 cases that failed before. The others guard against the rejected options.
 
 - A reset during a dialog stops the version there, so the move merges as an offline one would.
-- History's reverts go to `POST /nodes/{id}/revert`, which takes no base.
+- History sends its base to `POST /nodes/{id}/revert`. An unseen move becomes a conflict. An unseen change of a selected value refuses the request, because
+  the plan is a difference from the present text, and so would erase that change.
+- Bulk edits send no version, as nothing would read it. A replacement names its preview's digest, and a revert names its edits and skips all later work.
 - The version can be ahead of the outline by its refresh interval. A move checks the row's parent for that reason.
 - Each request of the shell names every site of the manual.

@@ -23,6 +23,24 @@ winner or a side's author is an id of that edit, or a later one of its site. Not
 The marks and sides of a skipped splice are now left alone from the start, where they were removed and restored, which reversed their nesting. Looking ahead past a
 split was wrong (`UndoPropertiesTest`, seed 499), so only steps of marks and sides may lie between.
 
+## The exception: a disputed choice
+
+The sentence rule made conflicts common. If A changed 50 to 99 and B another word, neither an undo nor a revert removed the 99, though 0.3.0 did.
+`SideWithdrawal` was built to treat such an undo as a choice of the other side. It stores nothing new: the other author's head proves that each change of the range is known to
+that author or undone. That head is gone once an edit stores the merge, and the undo is then skipped.
+
+| Option | Result |
+| --- | --- |
+| Choose the other side, and close the conflict | Wrong in 3 of 11 cases of `SideUndoTest`. Two lost a word that an earlier, stored conflict hid, so that is now a skip. One showed a concurrently undone word with no conflict. |
+| Close it only if the undone side is hidden | That third case still failed. |
+| Swap the sides if the undone one is shown, and otherwise skip | The wrong value leaves the page, and `SideUndoTest` passes. But `surrogate_pairs` 226 then has an invented word in a side, which is not diagnosed, and five cases of `MarkedValueTest` expect the skip. |
+| Apply it only to disputed choices | Chosen. The undo of a typed side is still skipped. |
+
+The undo of a disputed choice does close the conflict, as another reviewer has chosen what remains. A revert of both edits was skipped because `ConcurrentSplices` ran only for adjacent words, not for sentences.
+
+The Edits panel compared merged states, which can show different sides. It now leaves out the text edits that the author had not seen, and divides a run of edits where one stores a conflict.
+Leaving out an unseen split made the replay throw (`ReviewPropertiesTest`), so it then compares merged states as before.
+
 ## Costs
 
 - An author who undoes their side must choose the other one instead.

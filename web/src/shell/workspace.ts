@@ -116,13 +116,39 @@ export class Workspace {
   /** Saves one edit. It is retried, under one idempotency key, until the peer answers. */
   async submitEdit(base: CommandBase, operations: Operation[]): Promise<EditReply> {
     const key = createRandomKey();
-    // Earlier typing must be among the own edits, or the command would conflict with it.
-    const version = this.page!.waitUntilSaved().then(() => base.formatVersion());
+    const version = this.readBaseVersion(base);
     const reply = await this.trackSave(async () =>
       this.api.submitEdit(this.account.name.value, operations, key, await version),
     );
     this.recordEdit(reply.edit);
     return reply;
+  }
+
+  /** Gives `node` the `fields` that it had after `edit`. */
+  async revertNode(
+    base: CommandBase,
+    node: NodeId,
+    edit: string,
+    fields?: string[],
+  ): Promise<void> {
+    const headers = { "idempotency-key": createRandomKey() };
+    const version = this.readBaseVersion(base);
+    const reply = await this.trackSave(async () => {
+      const body = {
+        edit,
+        author: this.account.name.value,
+        fields,
+        base: { version: await version },
+      };
+      return this.api.requestJson<EditReply>("POST", `/nodes/${node}/revert`, { body, headers });
+    });
+    this.recordEdit(reply.edit);
+  }
+
+  /** Earlier typing must be among the own edits, or the command would conflict with it. */
+  private async readBaseVersion(base: CommandBase): Promise<string> {
+    await this.page!.waitUntilSaved();
+    return base.formatVersion();
   }
 
   /** Registers an `edit` that the shell has saved, which Ctrl+Z then undoes. */

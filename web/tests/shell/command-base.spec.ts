@@ -246,3 +246,32 @@ test("the outline shows the changes that wait for a stopped peer", async ({ manu
     "4 Deck",
   ]);
 });
+
+/** Clicks the History button `name`, and delays its request until `operation` has arrived. */
+async function revertBeforeEdit(manual: OpenManual, name: string, operation: Operation) {
+  const { page, editRemotely } = manual;
+  const panel = await openPanel(page, "History");
+  await page.route("**/revert", async (route) => {
+    await editRemotely(operation);
+    await route.continue();
+  });
+  const response = page.waitForResponse("**/revert");
+  await panel.getByRole("button", { name }).last().click();
+  return (await response).status();
+}
+
+test("a version from History overwrites no later change", async ({ manual }) => {
+  const node = manual.getId("Injectors");
+  await manual.editRemotely({ op: "relabel", node, label: "Nozzles" });
+  const change: Operation = { op: "relabel", node, label: "Valves" };
+  expect(await revertBeforeEdit(manual, "Restore this version", change)).toBe(409);
+  expect((await manual.peer.api.getNode(node)).label).toBe("Valves");
+});
+
+test("a move from History conflicts with a later move", async ({ manual }) => {
+  const node = manual.getId("Injectors");
+  await manual.editRemotely({ op: "move", node, parent: manual.getId("Hull") });
+  const move: Operation = { op: "move", node, parent: manual.getId("Coolers") };
+  await revertBeforeEdit(manual, "Move it back here", move);
+  await expectConflicts(manual, ["concurrent_move"]);
+});

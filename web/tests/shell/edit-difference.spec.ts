@@ -15,6 +15,5 @@ test("an edit in a conflicted sentence shows no other author's change", async ({
   await expect.poll(async () => (await second.api.getStatus()).hasHistory).toBe(true);
   const panel = await openPanel(await openEditor(second, "Ben", node), "Edits");
   await expect(panel.locator("ins").filter({ hasText: /M8|55/ }).first()).toBeVisible();
-  test.fail(true, "the difference is between merged states, which show different sides");
   expect((await panel.locator("del").allInnerTexts()).join(" ")).not.toMatch(/M8|55/);
 });

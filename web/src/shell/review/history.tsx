@@ -1,7 +1,7 @@
 import { useState } from "preact/hooks";
-import { createRandomKey } from "../../api/client";
 import type { HistoryItem, ItemPage, NodeId } from "../../api/types";
 import { flattenScripts } from "../../page/clipboard/scripts";
+import type { CommandBase } from "../command-base";
 import { useQuery } from "../use-query";
 import { describeType, formatAuthor, formatOrigin, formatTime, formatTitle } from "../wording";
 import type { Workspace } from "../workspace";
@@ -78,17 +78,10 @@ function Timeline({ workspace, node }: { workspace: Workspace; node: NodeId }) {
   if (!result.value) return <QueryStatus result={result} />;
   const [page, current, [location]] = result.value;
 
-  async function revertNode(edit: string, fields?: string[]) {
-    const body = { edit, author: workspace.account.name.value, fields };
-    const headers = { "idempotency-key": createRandomKey() };
-    const reply = await workspace.trackSave(() =>
-      api.requestJson<{ edit: string | null }>("POST", `/nodes/${node}/revert`, { body, headers }),
-    );
-    if (reply.edit) workspace.recordEdit(reply.edit);
-  }
-
-  async function moveBack({ edit, parent }: HistoryItem) {
-    if (await workspace.confirmDestination(parent!)) await revertNode(edit, ["location"]);
+  async function moveBack(base: CommandBase, { edit, parent }: HistoryItem) {
+    if (await workspace.confirmDestination(parent!)) {
+      await workspace.revertNode(base, node, edit, ["location"]);
+    }
   }
 
   // Each version before a change of the marks may differ.
@@ -140,12 +133,15 @@ function Timeline({ workspace, node }: { workspace: Workspace; node: NodeId }) {
                   </button>
                 )}
                 {hasOtherContent && !item.otherNode && (
-                  <ActionButton workspace={workspace} action={() => revertNode(item.edit)}>
+                  <ActionButton
+                    workspace={workspace}
+                    action={(base) => workspace.revertNode(base, node, item.edit)}
+                  >
                     Restore this version
                   </ActionButton>
                 )}
                 {isPlacement && item.parent !== current.parent && (
-                  <ActionButton workspace={workspace} action={() => moveBack(item)}>
+                  <ActionButton workspace={workspace} action={(base) => moveBack(base, item)}>
                     Move it back here
                   </ActionButton>
                 )}

@@ -25,6 +25,7 @@ import keel.core.edit.text.MarkOperations;
 import keel.core.edit.text.MarkSnapshot;
 import keel.core.edit.text.RevisionCache;
 import keel.core.edit.text.SideOperations;
+import keel.core.edit.text.SideWithdrawal;
 import keel.core.edit.text.TextConflictResolver;
 import keel.core.edit.text.TextOperations;
 import keel.core.edit.text.TextReverter;
@@ -82,6 +83,7 @@ public final class EditBuilder {
   private final SideOperations sides;
   private final TextReverter textReverter;
   private final ConflictOperations conflicts;
+  private final SideWithdrawal withdrawal;
   private final EditRevisions revisions;
   private final EntryPinner pinner;
   private final EditContext edit;
@@ -89,6 +91,8 @@ public final class EditBuilder {
 
   /** That of the splice which is the only operation. */
   private @Nullable String cursor;
+
+  private List<Operation> requestedOperations = List.of();
 
   /** Starts the next edit of the site at {@code siteIndex}, and advances the version as it goes. */
   public EditBuilder(Workspace workspace, int siteIndex, long timestamp) {
@@ -119,6 +123,7 @@ public final class EditBuilder {
             new MoveConflictResolver(edit, moves),
             new TextConflictResolver(
                 edit, texts, marks, sides, this::splitText, this::separateText, this::joinText));
+    withdrawal = new SideWithdrawal(edit, conflicts.texts());
   }
 
   /** Call it before the operations. */
@@ -137,6 +142,7 @@ public final class EditBuilder {
       texts.reserveIds(splice.insert());
     }
     cursor = cursors.selectCursor(operations);
+    requestedOperations = operations;
     BaseVersion baseVersion = null;
     if (!operations.isEmpty() && operations.getLast() instanceof Operation.Base base) {
       revisions.seenTexts = base.texts();
@@ -424,7 +430,14 @@ public final class EditBuilder {
       return;
     }
     List<Id> restoredEntries = mergedCells.listRestoredEntries(inverses);
-    textReverter.startUndo(inverses).reversed().forEach(this::applyInverse);
+    List<Inverse> remaining =
+        withdrawal.withdrawSides(
+            inverses,
+            id ->
+                workspace
+                    .undoHistory()
+                    .isUndoneBy(requestedOperations, edit.sites.unpack(id), edit.sites));
+    textReverter.startUndo(remaining).reversed().forEach(this::applyInverse);
     for (Inverse inverse : inverses) {
       if (inverse instanceof Inverse.RevertDelete
           || inverse instanceof Inverse.RevertMove

@@ -2,8 +2,11 @@ package keel.core.history;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -13,6 +16,7 @@ import keel.core.Edit;
 import keel.core.FixedVersion;
 import keel.core.Id;
 import keel.core.NodeState;
+import keel.core.state.Entry;
 import keel.core.state.Node;
 import keel.core.tree.Candidates;
 import keel.core.tree.Deletions;
@@ -110,8 +114,58 @@ public final class ChangeHistory {
     if (component == null) {
       return List.of(createUnknownChange(node));
     }
-    // Both states have what other sites changed between the two edits.
-    Predicate<Edit> isEarlier = edit -> edit.timestamp() < last.timestamp();
+    List<Edit> ownEdits =
+        steps.listSteps(component).stream()
+            .map(StoredSteps.Step::edit)
+            .filter(
+                edit ->
+                    edit.site() == first.site()
+                        && edit.firstCounter() >= first.firstCounter()
+                        && edit.lastCounter() <= last.lastCounter())
+            .distinct()
+            .toList();
+    // A stored conflict hides one author's text, which is no change by the edit that stores it.
+    List<Change> changes = new ArrayList<>();
+    int start = 0;
+    for (int end = 1; end <= ownEdits.size(); end++) {
+      if (end == ownEdits.size() || steps.storesConflict(ownEdits.get(end))) {
+        changes.addAll(listOwnChanges(node, component, ownEdits.subList(start, end)));
+        start = end;
+      }
+    }
+    return changes;
+  }
+
+  /** Both compared states have the earlier edits of other sites, except unseen changes of text. */
+  private List<Change> listOwnChanges(Id node, LongSet component, List<Edit> ownEdits) {
+    Edit first = ownEdits.getFirst();
+    Edit last = ownEdits.getLast();
+    Map<Long, Entry.TextHead> ownHeads = new HashMap<>();
+    ownEdits.forEach(edit -> ownHeads.putAll(steps.getHeads(edit)));
+    Predicate<Edit> isSeen =
+        edit ->
+            steps.getHeads(edit).entrySet().stream()
+                .allMatch(
+                    head ->
+                        ownHeads
+                            .getOrDefault(head.getKey(), head.getValue())
+                            .covers(head.getValue().id()));
+    // Other edits can name a part that an unseen split has created, so the replay needs that split.
+    List<Id> members = component.longStream().mapToObj(current.nodes().sites::unpack).toList();
+    boolean hasUnseenSplit =
+        steps.listSteps(component).stream()
+            .map(StoredSteps.Step::edit)
+            .filter(edit -> edit.timestamp() < last.timestamp() && !isSeen.test(edit))
+            .anyMatch(
+                edit ->
+                    members.stream()
+                        .anyMatch(
+                            id ->
+                                id.site() == edit.site()
+                                    && edit.firstCounter() <= id.counter()
+                                    && id.counter() <= edit.lastCounter()));
+    Predicate<Edit> isEarlier =
+        edit -> edit.timestamp() < last.timestamp() && (hasUnseenSplit || isSeen.test(edit));
     ComparedState before =
         replayEdits(
             component,

@@ -8,7 +8,11 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -38,6 +42,9 @@ final class StoredSteps {
   private final Long2ObjectMap<List<Step>> stepsByNode = new Long2ObjectOpenHashMap<>();
   private final Long2ObjectMap<LongSet> linksByNode = new Long2ObjectOpenHashMap<>();
   private final Long2ObjectMap<LongSet> componentsByNode = new Long2ObjectOpenHashMap<>();
+  private final Map<Id, Map<Long, Entry.TextHead>> headsByEdit = new HashMap<>();
+  private final Set<Id> mergingEdits = new HashSet<>();
+  private final Set<Id> sideOpeningEdits = new HashSet<>();
   private int stepCount;
 
   StoredSteps(ComparedState current, Collection<Id> nodes, EditReader edits, boolean hasGaps) {
@@ -60,6 +67,16 @@ final class StoredSteps {
     SortedMap<Integer, Step> steps = new TreeMap<>();
     component.forEach(id -> stepsByNode.get(id).forEach(step -> steps.put(step.sequence, step)));
     return steps.values();
+  }
+
+  /** Returns the text heads that {@code edit} wrote, by family. */
+  Map<Long, Entry.TextHead> getHeads(Edit edit) {
+    return headsByEdit.getOrDefault(edit.getId(), Map.of());
+  }
+
+  /** Returns whether {@code edit} stored a merge of texts that has a conflict. */
+  boolean storesConflict(Edit edit) {
+    return mergingEdits.contains(edit.getId()) && sideOpeningEdits.contains(edit.getId());
   }
 
   /** Returns whether the components of {@code nodes} have a new source. */
@@ -149,6 +166,13 @@ final class StoredSteps {
       addStep(node, sink -> sink.insertEntry(node, entry));
       if (stepsByNode.containsKey(node)) {
         addEntryLinks(node, entry);
+        switch (entry) {
+          case Entry.TextHead head ->
+              headsByEdit.computeIfAbsent(edit.getId(), _ -> new HashMap<>(2)).put(node, head);
+          case Entry.TextMerge _ -> mergingEdits.add(edit.getId());
+          case Entry.TextSides sides when !sides.isClosed() -> sideOpeningEdits.add(edit.getId());
+          default -> {}
+        }
       }
     }
 

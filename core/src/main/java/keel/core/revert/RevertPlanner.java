@@ -22,6 +22,7 @@ import keel.core.Version;
 import keel.core.codec.EditDecoder;
 import keel.core.codec.InverseEncoder;
 import keel.core.edit.context.Arguments;
+import keel.core.edit.text.SentenceContext;
 import keel.core.history.EditSubjects;
 import keel.core.history.NodeReplay;
 import keel.core.state.Entry;
@@ -212,7 +213,8 @@ public final class RevertPlanner {
     Map<Long, Long> timestampsByText = new LinkedHashMap<>();
     for (Inverse inverse : inverses) {
       if (inverse instanceof Inverse.RevertSplice splice
-          && UnseenText.UNKNOWN_WORD.equals(splice.before())) {
+          && (UnseenText.UNKNOWN_WORD.equals(splice.before())
+              || splice.sentenceHash() == SentenceContext.UNSEEN_HASH)) {
         timestampsByText.put(concurrentSplices.getTextId(splice.node()), getTimestamp(splice));
       }
     }

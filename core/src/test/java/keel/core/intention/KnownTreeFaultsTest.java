@@ -34,6 +34,11 @@ class KnownTreeFaultsTest {
   }
 
   @Test
+  void insertInARetainedSectionNamesItsVisibleSuccessor() {
+    checkSeeds(WorkloadType.STRUCTURE, 200011490);
+  }
+
+  @Test
   void carriedNodePassesNoInsert() {
     checkSeeds(WorkloadType.NESTING, 5033578, 8002556, 8004225, 8012486, 8088921);
   }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import keel.core.ByteReader;
 import keel.core.Edit;
 import keel.core.Id;
@@ -88,6 +89,24 @@ public final class UndoHistory {
     return inverses == null ? 1 : InverseDecoder.decodeIdCount(inverses, sites);
   }
 
+  /** Returns whether one of {@code operations} undoes or reverts the edit that spent {@code id}. */
+  public boolean isUndoneBy(List<Operation> operations, Id id, SiteTable sites) {
+    return operations.stream()
+        .anyMatch(
+            operation ->
+                switch (operation) {
+                  case Operation.Undo(Id edit) -> createIdTest(edit, sites).test(id);
+                  case Operation.Revert revert -> revert.isReverted().test(id);
+                  default -> false;
+                });
+  }
+
+  private Predicate<Id> createIdTest(Id edit, SiteTable sites) {
+    int firstCounter = edit.counter() - countIds(edit, sites) + 1;
+    return id ->
+        id.site() == edit.site() && firstCounter <= id.counter() && id.counter() <= edit.counter();
+  }
+
   /** They are stored with the inverses, so a repeated request gets the same reply. */
   public List<Id> listSkippedNodes(Id id, SiteTable sites) {
     byte[] inverses = findInverses(id);
@@ -108,8 +127,7 @@ public final class UndoHistory {
       byte[] inverses = findInverses(edit);
       int count = inverses == null ? 0 : new ByteReader(inverses).readCount();
       if (inverses != null && count >= minCount) {
-        return new Operation.Revert(
-            inverses, count, id -> id.site() == edit.site() && id.counter() <= edit.counter());
+        return new Operation.Revert(inverses, count, createIdTest(edit, new SiteTable()));
       }
     }
     return operation;

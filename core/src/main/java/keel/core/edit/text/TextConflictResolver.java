@@ -16,6 +16,7 @@ import keel.core.InvalidOperationException;
 import keel.core.Mark;
 import keel.core.NodeState;
 import keel.core.PinnedUnicode;
+import keel.core.conflict.ConflictFinder;
 import keel.core.conflict.TextConflict;
 import keel.core.conflict.TextConflict.Span;
 import keel.core.conflict.TextConflicts;
@@ -76,6 +77,25 @@ public record TextConflictResolver(
         }
       }
     }
+  }
+
+  /** Chooses {@code version} in the conflict at {@code span}. Returns false if none lists it. */
+  boolean chooseVersion(Span span, TextConflict.Version version) {
+    Node host = edit.nodes.getNode(span.host());
+    for (Conflict listed : ConflictFinder.findOpen(edit.nodes, host)) {
+      int sideIndex =
+          listed.sides().stream()
+              .map(Conflict.Side::entry)
+              .toList()
+              .indexOf(edit.sites.unpack(version.author()));
+      if (listed.kind() == Conflict.Kind.CONCURRENT_TEXT
+          && listed.from() == span.from()
+          && sideIndex >= 0) {
+        resolveConflict(host, listed, sideIndex);
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Gives the range {@code text} with {@code textMarks}, which need not be those of a side. */

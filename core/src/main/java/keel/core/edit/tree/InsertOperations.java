@@ -83,9 +83,13 @@ public final class InsertOperations {
   /** Returns the key of the sibling that the author saw after {@code key}, or null. */
   private int @Nullable [] findNextKey(Node parent, int index, int[] key) {
     if (parent.state != NodeState.LIVE) {
-      return index == parent.getChildCount()
-          ? null
-          : ChildLists.getChildKey(edit.nodes, parent, index);
+      for (int next = index; next < parent.getChildCount(); next++) {
+        if (edit.nodes.getNode(parent.getChild(next)).state.isVisible()
+            == parent.state.isVisible()) {
+          return ChildLists.getChildKey(edit.nodes, parent, next);
+        }
+      }
+      return null;
     }
     SeenTree.Gap gap = edit.getSeenTree().findGap(parent, key, PackedIds.NONE);
     return gap.next() == null ? null : gap.keys().right();

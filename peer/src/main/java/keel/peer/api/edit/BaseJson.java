@@ -32,7 +32,7 @@ public final class BaseJson {
     return ids.toString();
   }
 
-  static Operation.Base readBase(JsonReader reader) throws IOException {
+  public static Operation.Base readBase(JsonReader reader) throws IOException {
     reader.expectObject();
     List<Id> version = null;
     List<Id> ownEdits = new ArrayList<>();

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import keel.core.Id;
 import keel.core.NodePlanner;
 import keel.core.Operation;
@@ -16,6 +17,7 @@ import keel.core.document.DocumentSnapshot;
 import keel.core.document.TextComposition;
 import keel.core.history.NodeHistory;
 import keel.core.history.NodeVersion;
+import keel.core.history.NodeVersion.Change;
 import keel.core.history.Reversion.Field;
 import keel.core.view.CachingView;
 import keel.formats.json.Json;
@@ -23,17 +25,20 @@ import keel.formats.json.JsonReader;
 import keel.peer.api.context.ApiContext;
 import keel.peer.api.context.Paging;
 import keel.peer.api.context.RequestIds;
+import keel.peer.api.edit.BaseJson;
 import keel.peer.api.edit.EditRequest;
 import keel.peer.api.edit.EditSubmissionResource;
 import keel.peer.http.Exchange;
 import keel.peer.http.HttpException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * {@code GET /memory}, {@code GET /nodes/{id}/history} and {@code POST /nodes/{id}/revert}. Each
  * takes a snapshot on the event loop, and reads the archives on a worker.
  */
 public final class RecoveryResource {
-  private record RevertRequest(Id edit, String author, Set<Field> fields) {}
+  private record RevertRequest(
+      Id edit, String author, Set<Field> fields, Operation.@Nullable Base base) {}
 
   private final ApiContext context;
 
@@ -76,7 +81,40 @@ public final class RecoveryResource {
             exchange,
             request.author(),
             false,
-            () -> planOperations(pages, node, revision, request));
+            () ->
+                Stream.concat(
+                        planOperations(pages, node, revision, request).stream(),
+                        Stream.ofNullable(request.base()))
+                    .toList());
+  }
+
+  /**
+   * Refuses to overwrite a value that the author has not seen. An unseen move is merged instead.
+   */
+  private static void checkSeen(Id node, NodeVersion version, RevertRequest request) {
+    Operation.Base base = request.base();
+    Id edit = version.edit();
+    if (base != null
+        && base.version() != null
+        && request.fields().stream().anyMatch(field -> changesValue(version, field))
+        && !base.ownEdits().contains(edit)
+        && base.version().stream()
+            .noneMatch(seen -> seen.site() == edit.site() && seen.counter() >= edit.counter())) {
+      throw new HttpException(
+          HttpResponseStatus.CONFLICT,
+          "stale_base",
+          "edit " + edit + " changed node " + node + " after base.version; read its history again");
+    }
+  }
+
+  private static boolean changesValue(NodeVersion version, Field field) {
+    Set<Change> changes = version.changes();
+    return switch (field) {
+      case LABEL -> changes.contains(Change.LABEL);
+      case TEXT -> changes.contains(Change.TEXT) || changes.contains(Change.MARKS);
+      case ATTRIBUTES -> changes.contains(Change.ATTRIBUTES);
+      case LOCATION -> false;
+    };
   }
 
   private static List<Operation> planOperations(
@@ -88,6 +126,7 @@ public final class RecoveryResource {
         history,
         version -> {
           isComplete[0] = true;
+          checkSeen(node, version, request);
           if (version.edit().equals(request.edit())) {
             matches.add(version);
           }
@@ -148,16 +187,19 @@ public final class RecoveryResource {
       reader.expectObject();
       Id edit = null;
       String author = "";
+      Operation.Base base = null;
       Set<Field> fields = EnumSet.of(Field.LABEL, Field.TEXT, Field.ATTRIBUTES);
       for (String name = reader.nextField(); name != null; name = reader.nextField()) {
         switch (name) {
           case "edit" -> edit = RequestIds.parseEditId(reader.readString());
           case "author" -> author = EditRequest.readAuthor(reader);
           case "fields" -> fields = readFields(reader);
-          default -> throw reader.createUnknownFieldError("edit, author, fields");
+          case "base" -> base = BaseJson.readBase(reader);
+          default -> throw reader.createUnknownFieldError("edit, author, fields, base");
         }
       }
-      RevertRequest request = new RevertRequest(reader.requireField("edit", edit), author, fields);
+      RevertRequest request =
+          new RevertRequest(reader.requireField("edit", edit), author, fields, base);
       reader.expectEnd();
       return request;
     }
