@@ -7,7 +7,7 @@ the plan was to move the entry instead. 0.1.0 did so, until `cd081616`.
 
 ## Moving was built, and shows wrong values
 
-[`merged-cells.patch`](merged-cells.patch) applies to `bb863c6c`. It moves the entry to the next row, or names its next column.
+[`merged-cells.patch`](merged-cells.patch) applies to `660d29ed`. It moves the entry to the next row, or names its next column. The plain move is that patch without `MOVED_CONTENT`, on `bb863c6c`.
 Violations of the intention checker, from seed 70000000 with live clocks:
 
 | Design | Histories of each workload | `tables` | `spans` |
@@ -32,7 +32,9 @@ The wrong guess was that an entry stands for the same slots to all who type in i
 
 ### Why not a move, with a conflict for a concurrent edit
 
-This variant and the next were reasoned from the table, and not built.
+The patch also records the content that the deleter saw, and lists a conflict whenever the entry differs from it, so after later typing too.
+In the same 20,000 histories of each workload, "value in another row or column" remained 19 times in `tables` and 31 times in `spans`, which also had
+8 of "slot without its merged value". Those were not traced. The objections below, and the next variant, were reasoned and not measured.
 
 - It would still print 55 for M10, where nobody saw it, until someone reviews the conflict. That breaks P7 and the checker's rule, which
   no conflict excuses. A copy's worst case is a value that its deleter did see in that row, with the correction listed.
