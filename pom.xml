@@ -17,6 +17,7 @@
     <module>formats</module>
     <module>peer</module>
     <module>cli</module>
+    <module>simulator</module>
     <module>testkit</module>
     <module>benchmarks</module>
   </modules>

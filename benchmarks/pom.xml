@@ -11,6 +11,11 @@
   <dependencies>
     <dependency>
       <groupId>keel</groupId>
+      <artifactId>keel-simulated-disk</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>keel</groupId>
       <artifactId>keel-testkit</artifactId>
       <version>${project.version}</version>
     </dependency>

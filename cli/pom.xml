@@ -25,6 +25,10 @@
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <configuration>
+          <excludes>
+            <!-- A build step, which bin/lib/build.sh runs from target/classes. -->
+            <exclude>keel/cli/ClassFileUpgrader*</exclude>
+          </excludes>
           <archive>
             <manifest>
               <mainClass>keel.cli.Main</mainClass>

@@ -11,11 +11,6 @@
   <dependencies>
     <dependency>
       <groupId>keel</groupId>
-      <artifactId>keel-simulated-disk</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>keel</groupId>
       <artifactId>keel-cli</artifactId>
       <version>${project.version}</version>
     </dependency>

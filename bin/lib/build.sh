@@ -90,8 +90,8 @@ if [ ! -d "$build" ]; then
   cp "$staging"/cli/src/main/launcher/*.options "$output/"
   extract_zstd_library "$output/lib"
   {
-    "$JAVA_HOME/bin/java" -cp "$output/lib/keel-cli.jar" keel.cli.ClassFileUpgrader \
-      "$output"/lib/picocli-*.jar
+    "$JAVA_HOME/bin/java" -cp "$output/lib/*:$staging/cli/target/classes" \
+      keel.cli.ClassFileUpgrader "$output"/lib/picocli-*.jar
     create_aot_cache "$JAVA_HOME" "$output" "$staging/training"
   } >"$output/training.log" 2>&1 9>&- || rm -f "$output/keel.aot"
   [ -d "$build" ] || mv "$output" "$build"

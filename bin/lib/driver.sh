@@ -7,7 +7,7 @@
 find_driver_sources() {
   kit=testkit/src/main/java/keel/testkit
   find pom.xml ./*/pom.xml .mvn $kit/checker $kit/network $kit/process $kit/workload \
-    benchmarks/src/main/java/keel/benchmarks/driver -name simulation -prune -o -type f "$@"
+    benchmarks/src/main/java/keel/benchmarks/driver -type f "$@"
 }
 
 build_driver() (

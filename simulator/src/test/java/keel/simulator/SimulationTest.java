@@ -1,0 +1,56 @@
+package keel.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.EnumSet;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class SimulationTest {
+  private static final int THREAD_COUNT = Math.min(4, Runtime.getRuntime().availableProcessors());
+
+  /** These take thousands of seeds; a long run of the command shows them. */
+  private static final Set<Branch> RAREST_BRANCHES =
+      EnumSet.of(
+          Branch.ARCHIVE_FILES_MERGED,
+          Branch.HISTORY_OF_REPETITION_LOST,
+          Branch.SALVAGED_EDIT_WAITED);
+
+  @Test
+  void fixedSeedsKeepEveryPromiseAndReachTheRareBranches() throws InterruptedException {
+    SeedRange.Summary summary = new SeedRange(0, 600, 0).run(THREAD_COUNT);
+    assertThat(summary.failures().values()).isEmpty();
+    for (Branch branch : EnumSet.complementOf(EnumSet.copyOf(RAREST_BRANCHES))) {
+      assertThat(summary.seedCountsByBranch().get(branch)).as("%s", branch).isPositive();
+    }
+  }
+
+  @Test
+  void manyPeersConverge() throws InterruptedException {
+    assertThat(new SeedRange(0, 2, 100).run(THREAD_COUNT).failures().values()).isEmpty();
+  }
+
+  /** Another JVM has other identity hash codes, and another iteration order of immutable sets. */
+  @Test
+  void seedsRepeatExactlyInAnotherJvm() throws Exception {
+    Process process =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "--enable-native-access=ALL-UNNAMED",
+                "-cp",
+                System.getProperty("java.class.path"),
+                SimulatorMain.class.getName(),
+                "--seeds=40",
+                "--threads=1")
+            .redirectErrorStream(true)
+            .start();
+    long fingerprint = new SeedRange(0, 40, 0).run(THREAD_COUNT).fingerprint();
+    assertThat(new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
+        .contains("fingerprint " + Long.toHexString(fingerprint));
+    assertThat(process.waitFor()).isZero();
+    assertThat(Simulation.runSeed(1, 0, null).fingerprint())
+        .isNotEqualTo(Simulation.runSeed(2, 0, null).fingerprint());
+  }
+}

@@ -1,0 +1,130 @@
+package keel.simulator.replication;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import keel.core.Edit;
+import keel.replication.AddressStore;
+import keel.replication.Link;
+import keel.replication.LinkListener;
+import keel.replication.PeerAddress;
+import keel.replication.ReplicationListener;
+import keel.replication.engine.Replicator;
+import keel.replication.wire.MessageType;
+import keel.simulator.network.SimulatedLink;
+import keel.simulator.network.SimulatedNetwork;
+import keel.simulator.network.SimulatedProcess;
+
+/** A simulated process with a real replicator and a {@link FakeReplica}. */
+final class SimulatedPeer extends SimulatedProcess implements AddressStore, ReplicationListener {
+  final FakeReplica replica;
+  final Replicator replicator;
+  int connectCount;
+  final List<String> warnings = new ArrayList<>();
+  final List<String> divergences = new ArrayList<>();
+  final List<byte[]> ephemeralPayloads = new ArrayList<>();
+
+  byte[] storedState;
+
+  /** Models a link whose inbound direction waits for a retransmission. */
+  boolean dropsRequests;
+
+  /** The process that has sent the latest part, and the same until this peer had the manual. */
+  SimulatedProcess partSource;
+
+  SimulatedProcess joinSource;
+
+  CompletableFuture<Void> lastMerge = CompletableFuture.completedFuture(null);
+
+  private final long site;
+
+  SimulatedPeer(SimulatedNetwork network, PeerAddress address, FakeReplica replica, byte[] state) {
+    super(network, address);
+    this.replica = replica;
+    this.storedState = state;
+    this.site = network.random.nextLong(1, Long.MAX_VALUE);
+    replica.peer = this;
+    replicator = new Replicator(replica, this, this, network.random.split(), this);
+    replicator.start(
+        (target, timeoutMillis) -> {
+          connectCount++;
+          return connect(target, timeoutMillis);
+        },
+        new PeerAddress("0.0.0.0", address.port()));
+  }
+
+  static long countReceivedBytes(List<SimulatedPeer> peers) {
+    return peers.stream().mapToLong(peer -> peer.replicator.getStatus().receivedByteCount()).sum();
+  }
+
+  static long countSentBytes(List<SimulatedPeer> peers) {
+    return peers.stream().mapToLong(peer -> peer.replicator.getStatus().sentByteCount()).sum();
+  }
+
+  /** Makes an edit whose body is incompressible. */
+  Edit makeEdit(int byteCount) {
+    return makeEdit(byteCount, 1 + byteCount / 4);
+  }
+
+  Edit makeEdit(int byteCount, int idCount) {
+    byte[] body = new byte[byteCount];
+    network.random.nextBytes(body);
+    Edit edit = replica.createEdit(site, idCount, body);
+    replicator.publishLocalEdit(edit);
+    return edit;
+  }
+
+  void makeEdits(int editCount, int byteCount) {
+    for (int index = 0; index < editCount; index++) {
+      makeEdit(byteCount);
+    }
+  }
+
+  @Override
+  protected LinkListener getLinkListener() {
+    return replicator;
+  }
+
+  @Override
+  protected void receiveFrame(Link link, byte[] frame) {
+    if (dropsRequests && frame[0] == MessageType.REQUEST.ordinal()) {
+      return;
+    }
+    if (frame[0] == MessageType.PART.ordinal()) {
+      partSource = ((SimulatedLink) link).getRemoteEnd().owner;
+      joinSource = replica.hasManual ? joinSource : partSource;
+    }
+    super.receiveFrame(link, frame);
+  }
+
+  @Override
+  public byte[] readState() {
+    return storedState;
+  }
+
+  @Override
+  public CompletableFuture<Void> writeState(byte[] state) {
+    storedState = state;
+    return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
+  public void onWarning(String message) {
+    warnings.add(message);
+  }
+
+  @Override
+  public void onTrace(String line) {
+    System.out.println(address.host() + " " + line);
+  }
+
+  @Override
+  public void onDivergence(String message) {
+    divergences.add(message);
+  }
+
+  @Override
+  public void onEphemeral(byte[] payload) {
+    ephemeralPayloads.add(payload);
+  }
+}

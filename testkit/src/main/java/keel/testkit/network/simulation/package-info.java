@@ -1,2 +1,0 @@
-/** A seeded network and processes in virtual time, for replication's tests and the simulator. */
-package keel.testkit.network.simulation;

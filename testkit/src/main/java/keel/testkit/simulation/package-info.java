@@ -1,2 +1,0 @@
-/** Runs the real core, storage and replication code under seeded faults, on one thread. */
-package keel.testkit.simulation;
