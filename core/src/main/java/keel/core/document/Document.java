@@ -285,6 +285,11 @@ public final class Document extends StateView {
     return workspace.undoHistory().listSkippedNodes(edit, header.sites);
   }
 
+  /** See {@link UndoHistory#expandLargeUndo}. */
+  public Operation expandLargeUndo(Operation operation, int minCount) {
+    return getUndoHistory().expandLargeUndo(operation, getVersion(), header.sites, minCount);
+  }
+
   public UndoHistory getUndoHistory() {
     return workspace.undoHistory();
   }

@@ -15,7 +15,6 @@ import keel.core.Operation;
 import keel.core.Version;
 import keel.core.document.BulkEdit;
 import keel.core.document.BulkMerge;
-import keel.core.document.Document;
 import keel.core.document.PendingEdit;
 import keel.storage.EditReceipt;
 import keel.storage.ReplicaListener;
@@ -171,11 +170,9 @@ final class EditAppender {
   }
 
   private Operation expandLargeUndo(Operation operation) {
-    Document document = replica.getDocument();
-    return document
-        .getUndoHistory()
-        .expandLargeUndo(
-            operation, document.getVersion(), environment.compositionPolicy().minWorkerNodeCount());
+    return replica
+        .getDocument()
+        .expandLargeUndo(operation, environment.compositionPolicy().minWorkerNodeCount());
   }
 
   /** Only these operations name no revision and no recent edit, which a fork does not have. */

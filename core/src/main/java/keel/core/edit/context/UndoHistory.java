@@ -122,12 +122,13 @@ public final class UndoHistory {
    * Returns {@code operation}, unless it undoes at least {@code minCount} changes. It then returns
    * the equivalent revert, which needs no history and so can be built on a fork.
    */
-  public Operation expandLargeUndo(Operation operation, Version version, int minCount) {
+  public Operation expandLargeUndo(
+      Operation operation, Version version, SiteTable sites, int minCount) {
     if (operation instanceof Operation.Undo(Id edit) && version.contains(edit)) {
       byte[] inverses = findInverses(edit);
       int count = inverses == null ? 0 : new ByteReader(inverses).readCount();
       if (inverses != null && count >= minCount) {
-        return new Operation.Revert(inverses, count, createIdTest(edit, new SiteTable()));
+        return new Operation.Revert(inverses, count, createIdTest(edit, sites));
       }
     }
     return operation;

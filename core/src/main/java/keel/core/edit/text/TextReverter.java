@@ -68,12 +68,22 @@ public final class TextReverter {
           && Words.hasDigit(splice.removed().getCharacters())) {
         Node family = edit.nodes.findVisibleNode(splice.node());
         if (family != null && TextConflicts.mayHaveConflict(family)) {
-          edit.texts.openText(family);
-          SideRanges.extendOverSentence(
-              edit, SplicedRange.of(family, splice.removed(), splice.inserted(), edit.sites));
+          SplicedRange range =
+              SplicedRange.of(family, splice.removed(), splice.inserted(), edit.sites);
+          if (hasDigitlessSide(range)) {
+            edit.texts.openText(family);
+            SideRanges.extendOverSentence(edit, range);
+          }
         }
       }
     }
+  }
+
+  /** Otherwise the text stays unopened, so that {@link SideWithdrawal} still finds its heads. */
+  private boolean hasDigitlessSide(SplicedRange range) {
+    return TextConflicts.findOpen(edit.nodes, edit.nodes.getNode(range.getFirstMember())).stream()
+        .flatMap(conflict -> conflict.versions().stream())
+        .anyMatch(version -> !Words.hasDigit(version.text()));
   }
 
   /** Starts the undo of one edit, and returns those of its {@code inverses} that it must apply. */
