@@ -1888,7 +1888,8 @@ components:
     PageNode:
       description: >-
         `runs` are the identities of its characters, which no edit or restart changes. `joined` has the nodes whose text
-        it shows after its own. A page does not list those, also not as `missing`; as `id`, `focus` or `include`, each
+        it shows after its own, and any `include` whose split from it was undone.
+        A page does not list those, also not as `missing`; as `id`, `focus` or `include`, each
         stands for this node. Subsections are collapsed, without `children`, if the page would exceed 400 nodes.
         `window` is present if `children` is part of a longer list; a window of rows starts up to 1,000 rows earlier if
         a span crosses its edge.

@@ -274,9 +274,10 @@ export class SectionPage implements Page {
     const { editor, session } = this;
     if (reply) {
       this.host.reportSavedEdit(reply.edit);
+      editor.history.recordSavedIntents(saved);
       editor.applyAliases(aliases);
       this.clipboard.applyAliases(aliases);
-      if (reply.skipped?.length) {
+      if (reply.skipped?.length && !editor.eraseLiveInsertion(saved[0]!)) {
         const { history, selection } = editor;
         editor.selection = history.restoreSkippedSelection(saved[0]!, reply.skipped, selection);
         this.host.showNotice(SKIPPED_UNDO_NOTICE);

@@ -101,6 +101,19 @@ export function resolveSelectionEnd(
   return (isStart ? resolveInsertionPoint : resolveAnchor)(model, selection[end]);
 }
 
+/**
+ * Returns the offset of `position`, where `anchor` resolves, moved behind the characters that have
+ * extended the word before it since `anchor` was created.
+ */
+export function skipInsertedWordPart(model: PageModel, anchor: Anchor, position: Position): number {
+  const { text, runs } = model.nodes.get(position.node)!;
+  const isWordPart = (index: number) => /\S/.test(text.charAt(index));
+  const rightOffset = findRanges(runs, anchor.right)[0]?.from;
+  let end = position.offset;
+  while (isWordPart(end - 1) && isWordPart(end) && end !== rightOffset) end++;
+  return end;
+}
+
 /** An offset behind a change of the label keeps its distance from the end. */
 function mapLabelOffset({ label: old, offset }: Anchor, label: string): number {
   if (old === undefined || label.startsWith(old.slice(0, offset))) return offset;

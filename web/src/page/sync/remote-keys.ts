@@ -3,7 +3,7 @@ import type { PageModel, PageNode } from "../model/page-model";
 import { findRanges, sliceRuns, subtractRuns, type Run } from "../model/runs";
 
 /** The peer's merge treats authors as live typists for the same time. */
-const MAX_AGE_MILLIS = 10_000;
+export const MAX_LIVE_MILLIS = 10_000;
 
 export class RemoteKeys {
   /** The characters that arrived with the latest read. */
@@ -57,6 +57,6 @@ export class RemoteKeys {
   }
 
   private listArrivals() {
-    return this.arrivals.filter(({ timeMillis }) => Date.now() - timeMillis <= MAX_AGE_MILLIS);
+    return this.arrivals.filter(({ timeMillis }) => Date.now() - timeMillis <= MAX_LIVE_MILLIS);
   }
 }

@@ -3,9 +3,11 @@
  * a step that was never sent is just taken out of the queue.
  */
 import type { NodeId } from "../../api/types";
-import type { AnchoredSelection } from "../model/anchors";
+import { createTextAnchor, resolveAnchor } from "../model/anchors";
+import type { AnchoredSelection, NodeRange } from "../model/anchors";
 import { applyAliases, createLocalId, type Aliases, type Intent } from "./intents";
 import type { PageSession } from "./session";
+import { extendTypedText, findTypedRange, isLiveInsertion, type TypedText } from "./typed-text";
 
 interface Step {
   group: string;
@@ -13,6 +15,8 @@ interface Step {
   selection: AnchoredSelection | null;
   /** Present if reverting the step means queueing these again. */
   withdrawn?: Intent[];
+  /** What the saved intents of the user's action have typed; null if they did more than type. */
+  typed?: TypedText | null;
 }
 
 interface SelectionChange {
@@ -53,7 +57,7 @@ export class UndoHistory {
   ): AnchoredSelection | null {
     const step = this.stacks[direction].pop();
     if (!step) return selection;
-    const inverse: Step = { group: step.group, selection };
+    const inverse: Step = { group: step.group, selection, typed: step.typed };
     const unsentCount = this.countWithdrawableIntents(step.group);
     if (step.withdrawn) {
       for (const intent of step.withdrawn) this.session.addIntent(intent);
@@ -72,9 +76,37 @@ export class UndoHistory {
     return step.selection ?? selection;
   }
 
+  /** Call it before the aliases of `saved` are applied. */
+  recordSavedIntents(saved: readonly Intent[]): void {
+    const step = this.stacks.undo.findLast(({ group }) => group === saved[0]?.group);
+    // An undo can be queued before the last keys of its step are saved.
+    const target = step ?? this.findUndoneStep(saved[0]);
+    if (target && saved[0]!.kind !== "undo") {
+      target.typed = saved.reduce(extendTypedText, target.typed);
+    }
+  }
+
+  /** Returns the range that remains of the live typing whose `undo` the peer has skipped. */
+  findLiveInsertion(undo: Intent): NodeRange | undefined {
+    const typed = this.findUndoneTyping(undo);
+    return typed && isLiveInsertion(typed) ? findTypedRange(this.session.model, typed) : undefined;
+  }
+
+  private findUndoneTyping(undo: Intent): TypedText | null | undefined {
+    return this.stacks.redo.find(({ group }) => group === undo.group)?.typed;
+  }
+
+  private findUndoneStep(saved: Intent | undefined): Step | undefined {
+    const undo = this.session.queue.intents.find(
+      (intent) => intent.kind === "undo" && intent.undoneGroup === saved?.group,
+    );
+    return this.stacks.redo.find(({ group }) => group === undo?.group);
+  }
+
   /**
    * Returns the selection from before `undo` if `skipped` has its node and `selection` is still the
-   * one that `undo` set. Otherwise returns `selection`.
+   * one that `undo` set. Otherwise returns `selection`. Typed text that stays before the caret is
+   * selected, so that the next key replaces it instead of extending its number.
    */
   restoreSkippedSelection(
     undo: Intent,
@@ -88,7 +120,17 @@ export class UndoHistory {
       const laterChange = this.selectionChanges.get(intent);
       if (laterChange?.before === change.after) laterChange.before = change.before;
     }
-    return selection === change.after ? change.before : selection;
+    if (selection !== change.after) return selection;
+    const { model } = this.session;
+    const typed = this.findUndoneTyping(undo);
+    const range = typed && findTypedRange(model, typed);
+    const caret = resolveAnchor(model, change.before.head);
+    if (!range || range.node.id !== caret?.node || range.to !== caret.offset) return change.before;
+    const { id, runs } = range.node;
+    return {
+      anchor: createTextAnchor(id, runs, range.from),
+      head: createTextAnchor(id, runs, range.to),
+    };
   }
 
   applyAliases(aliases: Aliases): void {

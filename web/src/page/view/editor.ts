@@ -19,11 +19,12 @@ import {
 import { insertText } from "../commands/text-commands";
 import type { EditedValue } from "../commands/value-marks";
 import { findCaretOffset, renewRun, startRun, type TypingRun } from "../commands/typing-run";
-import { createAnchor, isSameField, resolveSelectionEnd } from "../model/anchors";
+import { createAnchor, createTextPosition, isSameField } from "../model/anchors";
+import { resolveSelectionEnd, skipInsertedWordPart } from "../model/anchors";
 import type { AnchoredSelection, Field, Position } from "../model/anchors";
 import { isSelectionAltered, SelectionExtent } from "../model/selection";
 import type { Format } from "../model/vocabulary";
-import { applyAliases, type Aliases } from "../sync/intents";
+import { applyAliases, type Aliases, type Intent } from "../sync/intents";
 import type { PageSession } from "../sync/session";
 import { UndoHistory } from "../sync/undo-history";
 import { isSelectionDeletion, readReplacement } from "./browser-changes";
@@ -66,6 +67,8 @@ export class Editor {
   private chosenFormats: Set<Format> | null = null;
   /** The fields that the selection covered when the user last set it or acted on it. */
   private chosenFields: Field[] = [];
+  /** The selection that an undo or redo has set, until it is renewed in the result. */
+  private restoredSelection: AnchoredSelection | null = null;
   private editedValue: EditedValue | undefined;
   /** Earlier selections on which a command will still run. */
   private readonly heldSelections = new Set<AnchoredSelection | null>();
@@ -233,14 +236,18 @@ export class Editor {
     if (!head) return;
     const anchor = resolveSelectionEnd(model, this.selection!, "anchor") ?? head;
     const run = this.caretRun?.selection === this.selection ? this.caretRun.run : null;
+    const isRestored = this.selection === this.restoredSelection;
     if (head.field === "text" && isSameField(anchor, head) && anchor.offset === head.offset) {
-      anchor.offset = head.offset = findCaretOffset(run, this.session, head);
+      anchor.offset = head.offset = isRestored
+        ? skipInsertedWordPart(model, this.selection!.head, head)
+        : findCaretOffset(run, this.session, head);
     }
     this.selection = { anchor: createAnchor(model, anchor), head: createAnchor(model, head) };
     this.caretRun = run && {
       selection: this.selection,
       run: renewRun(run, this.session, this.selection.head),
     };
+    if (isRestored) this.startTypingRun();
   }
 
   /** Makes ProseMirror read a selection or text change that the browser has not yet reported. */
@@ -315,10 +322,27 @@ export class Editor {
     if (this.deferredInput.deferIfBehindInput(() => this.revertStep(direction))) return true;
     this.typing = this.chosenFormats = null;
     this.deletionPrompt.discardInput();
-    this.selection = this.history.revertStep(direction, this.selection);
+    const previous = this.selection;
+    this.selection = this.history.revertStep(direction, previous);
+    if (this.selection !== previous) this.restoredSelection = this.selection;
+    if (!this.session.isUndoPending && this.selection !== previous) this.renewSelection();
     this.chosenFields = [];
     void this.session.commitIntents();
     this.render(true);
+    return true;
+  }
+
+  /**
+   * Completes an `undo` that the peer has skipped, as Backspace would, if its step has only just
+   * inserted text. Returns false if it cannot.
+   */
+  eraseLiveInsertion(undo: Intent): boolean {
+    const range = this.history.findLiveInsertion(undo);
+    if (!range) return false;
+    const start = createTextPosition(range.node.id, range.from);
+    const draft = new Draft(this.session, this.index.fields, start, start, () => undo.group);
+    draft.replaceText({ ...start, from: range.from, to: range.to }, "");
+    void this.session.commitIntents();
     return true;
   }
 
@@ -473,7 +497,7 @@ export class Editor {
   private createDraft(isTyping: boolean, range = this.getRange()): Draft | null {
     if (!range) return null;
     const draft = new Draft(this.session, this.index.fields, ...range, () => {
-      const timeMillis = performance.now();
+      const timeMillis = Date.now();
       const previous = isTyping ? this.typing : null;
       const continues =
         previous && (this.composition || timeMillis - previous.timeMillis < TYPING_STEP_MILLIS);
@@ -551,7 +575,7 @@ export class Editor {
   private beginComposition(): void {
     const start = this.getRange()?.[0];
     if (this.composition || this.deferredInput.isComposing || !start) return;
-    if (this.typing && performance.now() - this.typing.timeMillis >= TYPING_STEP_MILLIS) {
+    if (this.typing && Date.now() - this.typing.timeMillis >= TYPING_STEP_MILLIS) {
       this.typing = null;
     }
     this.composition = { start, formats: this.listActiveFormats() };

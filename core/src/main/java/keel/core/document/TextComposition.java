@@ -73,6 +73,12 @@ public final class TextComposition {
         .toList();
   }
 
+  /** Returns whether {@code id} is the second part of a split of text that was undone. */
+  public boolean isUndoneTextPart(Id id) {
+    Node node = view.lookUp(id);
+    return node.isUndonePart() && node.textFamily != node.id;
+  }
+
   /** Returns at least the nodes that show a character which {@code id} has ever shown. */
   public List<Id> listRelatedTextNodes(Id id) {
     List<Id> related = new ArrayList<>();

@@ -271,6 +271,20 @@ class BaseStateTest {
   }
 
   @Test
+  void keyInAnUndonePartKeepsTheTextBeforeThatPart() {
+    Peer peer = Scenario.createPeers("P(a'Stop. Fit part 12')", 1).getFirst();
+    Id split = peer.splitText("a", "Fit", "b");
+    SeenText seen = readSeenText(peer, "b");
+    peer.undoEdit(split);
+
+    peer.apply(
+        new Operation.Splice(peer.getId("b"), 11, 0, "5", "seen"),
+        new Operation.Base(null, Map.of("seen", seen)));
+
+    assertThat(peer.renderTree()).isEqualTo("P(a'Stop. Fit part 125')");
+  }
+
+  @Test
   void runsInAnotherOrderThanTheirKeysLoseNoText() {
     Peer peer = Scenario.createPeers("P(a'12')", 1).getFirst();
     Id node = peer.getId("a");
@@ -352,10 +366,14 @@ class BaseStateTest {
   }
 
   private static SeenText readSeenText(Peer peer) {
+    return readSeenText(peer, "a");
+  }
+
+  private static SeenText readSeenText(Peer peer, String name) {
     TextComposition composition = new TextComposition(new CachingView(peer.document));
     return new SeenText(
-        peer.getText("a"),
-        composition.listCharacterRuns(peer.getId("a")).stream()
+        peer.getText(name),
+        composition.listCharacterRuns(peer.getId(name)).stream()
             .map(
                 run ->
                     new SeenText.SeenRun(

@@ -231,7 +231,7 @@ final class RevisionRebuilder {
    * node}, or at {@code first} itself if the split that created {@code node} was moved behind that.
    */
   private KeyRange findFirstRange(Piece first) {
-    if (first.family.id != node.textFamily || node.isUndonePart()) {
+    if (first.family.id != node.textFamily) {
       return first.range;
     }
     int[] lower = getOwnRange().lower();
@@ -247,9 +247,13 @@ final class RevisionRebuilder {
         && edit.keys.isOrdered(previous.getLastKey(), piece.run.key());
   }
 
+  /** The client saw an undone part as a paragraph, which began at its former boundary. */
   private KeyRange getOwnRange() {
     Node member = edit.nodes.resolveUndonePart(node);
-    return KeyRange.ofMember(
-        edit.nodes.getNode(node.textFamily), EntryKind.TEXT_BOUNDARY, member.id);
+    KeyRange range =
+        KeyRange.ofMember(edit.nodes.getNode(node.textFamily), EntryKind.TEXT_BOUNDARY, member.id);
+    return node.isUndonePart() && node.textFamily != node.id
+        ? new KeyRange(node.getBoundaryKey(), range.upper())
+        : range;
   }
 }

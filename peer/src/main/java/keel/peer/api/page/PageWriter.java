@@ -52,6 +52,10 @@ public final class PageWriter {
   private final Map<Id, NodeView> writtenNodes = new LinkedHashMap<>();
   private final Set<Id> parentNodes = new HashSet<>();
   private final Set<Id> collapsedNodes = new HashSet<>();
+
+  /** By text host, the requested nodes whose split was undone, and whose text it shows again. */
+  private final Map<Id, List<Id>> undoneParts = new HashMap<>();
+
   private @Nullable Id pageSection;
   private final Map<Id, Grid.Row> gridRows = new HashMap<>();
 
@@ -95,6 +99,11 @@ public final class PageWriter {
   public void writePage(JsonGenerator json, Id id, List<Id> extraNodes) throws IOException {
     NodeView section = findSection(view.findTextHost(id));
     pageSection = section.id();
+    for (Id extra : extraNodes) {
+      if (isKnown(extra) && view.composition.isUndoneTextPart(extra)) {
+        undoneParts.computeIfAbsent(view.findTextHost(extra), _ -> new ArrayList<>()).add(extra);
+      }
+    }
     json.writeStringField("section", section.id().toString());
     json.writeArrayFieldStart("ancestors");
     for (Id ancestor = section.parent(); ancestor != null; ) {
@@ -168,7 +177,8 @@ public final class PageWriter {
       json.writeBooleanField("isSection", true);
     }
     json.writeStringField("revision", document.getRevision(node.id()));
-    List<Id> joined = view.composition.listJoinedNodes(node.id());
+    List<Id> joined = new ArrayList<>(view.composition.listJoinedNodes(node.id()));
+    joined.addAll(undoneParts.getOrDefault(node.id(), List.of()));
     if (!joined.isEmpty()) {
       NodeJson.writeIds(json, "joined", joined);
     }
