@@ -142,6 +142,7 @@ public final class ChangeHistory {
     Edit last = ownEdits.getLast();
     Map<Long, Entry.TextHead> ownHeads = new HashMap<>();
     ownEdits.forEach(edit -> ownHeads.putAll(steps.getHeads(edit)));
+    // A context has the ids of changes, which may precede that of their head.
     Predicate<Edit> isSeen =
         edit ->
             steps.getHeads(edit).entrySet().stream()
@@ -149,7 +150,11 @@ public final class ChangeHistory {
                     head ->
                         ownHeads
                             .getOrDefault(head.getKey(), head.getValue())
-                            .covers(head.getValue().id()));
+                            .covers(
+                                current
+                                    .nodes()
+                                    .sites
+                                    .pack(new Id(edit.site(), edit.firstCounter()))));
     // Other edits can name a part that an unseen split has created, so the replay needs that split.
     List<Id> members = component.longStream().mapToObj(current.nodes().sites::unpack).toList();
     boolean hasUnseenSplit =
