@@ -29,7 +29,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which file an S1000D import takes for a module, and the status and content of its export. */
 class S1000dModuleTest {
@@ -130,9 +129,6 @@ class S1000dModuleTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/new-section-invalidates-publication.md",
-      withExceptions = AssertionError.class)
   void paragraphInAnEntryIsNotExportedAsItsChild() throws IOException {
     Document document = importVerifiedModules(true);
     applyEdit(
@@ -141,7 +137,20 @@ class S1000dModuleTest {
             listIds(document, "pmEntry").getFirst(),
             Position.LAST,
             NodeContent.of("para", "", "Overview")));
-    assertThat(XmlFixture.exportFiles(document).get("pm.xml")).doesNotContain("<para>");
+    assertThat(XmlFixture.exportFiles(document).get("pm.xml"))
+        .doesNotContain("<para>")
+        .contains("<!-- para: Overview -->");
+
+    applyEdit(
+        document,
+        new Operation.Insert(
+            listIds(document, "content").getFirst(),
+            Position.LAST,
+            XmlFixture.createParent(
+                "pmEntry", "Deck", NodeContent.of("para", "", "Wear a harness"))));
+    assertThat(XmlFixture.exportFiles(document).get("pm.xml"))
+        .containsOnlyOnce("</pmEntry>")
+        .contains("Wear a harness");
   }
 
   @Test

@@ -498,6 +498,69 @@ class SourceScopeTest {
     assertThat(printUnboundCopy("Deck step")).endsWith("Deck hazard Isolate");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copyWithoutAScopeStatesThatItsWarningIsUncertain(boolean isMovedAfterwards)
+      throws IOException {
+    Document document = createUnboundModules();
+    List<Id> modules = listIds(document, "dmodule");
+    applyEdit(
+        document,
+        new Operation.Insert(
+            modules.getFirst(),
+            Position.LAST,
+            new NodeContent(
+                "proceduralStep",
+                "",
+                "Isolate",
+                Map.of("warningRefs", "w"),
+                List.of(),
+                List.of())));
+    if (isMovedAfterwards) {
+      Operation move =
+          new Operation.Move(findNode(document, "Isolate").id(), modules.getLast(), Position.LAST);
+      MovedScopes.bindMovedNodes(document, List.of(move))
+          .forEach(operation -> applyEdit(document, operation));
+    }
+
+    String alternatives = "In this module: Panel hazard | In others: Deck hazard]";
+    assertThat(printText(document))
+        .containsOnlyOnce("[uncertain:")
+        .contains(alternatives + " Isolate", "Panel hazard Panel step", "Deck hazard Deck step");
+    assertThat(String.join("", exportFiles(document).values())).contains(alternatives);
+  }
+
+  @Test
+  void entryOfAnEarlierImportStatesWhichContentItDoesNotName() throws IOException {
+    Document document = importWithoutSelection("<topicref href='a.dita#tug'/>");
+    assertThat(printText(document)).contains("The map names only “Tug”", "may not apply: “Ferry”");
+
+    applyEdit(document, new Operation.Delete(listIds(document, "topic").getFirst()));
+    assertThat(printText(document)).doesNotContain("The map names");
+    assertThat(printText(importWithoutSelection("<topicref href='a.dita'/>")))
+        .doesNotContain("The map names");
+  }
+
+  @Test
+  void reusedRowStatesThatTheColumnsOfItsSourceWereChanged() throws IOException {
+    String table = "<table><tgroup cols='2'><tbody>%s</tbody></tgroup></table>";
+    Document document =
+        importSources(
+            directory,
+            "a.dita",
+            formatTopic(
+                "a",
+                table.formatted("<row id='r'><entry>50</entry><entry>40</entry></row>")
+                    + table.formatted("<row conref='#a/r'/>")));
+    assertThat(printText(document)).doesNotContain("other headings");
+
+    applyEdit(
+        document,
+        new Operation.SetAttribute(
+            listIds(document, "tgroup").getFirst(), "keel-position-1", "2.5"));
+    assertThat(printText(document)).containsOnlyOnce("may belong under other headings");
+  }
+
   private static String printUnboundCopy(String originalText) throws IOException {
     Document document = createUnboundModules();
     NodeView original = findNode(document, originalText);

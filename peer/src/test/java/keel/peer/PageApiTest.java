@@ -16,7 +16,6 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The endpoints behind the editor's page. */
 class PageApiTest {
@@ -265,7 +264,6 @@ class PageApiTest {
   }
 
   @Test
-  @ExpectedToFail(value = "a reference records no columns", withExceptions = AssertionError.class)
   void reusedRowThatIsInsertedDuringAColumnCommandIsListed() throws Exception {
     insertSection(
         "{'type':'table','children':[%s]}"

@@ -1,8 +1,11 @@
 package keel.core.conflict;
 
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
 import keel.core.Conflict;
 import keel.core.Id;
+import keel.core.MergeRules;
 import keel.core.NodeView;
 import keel.core.Operation;
 import keel.core.paragraph.NodeViews;
@@ -81,7 +84,66 @@ public final class FormatTwoResize {
                 Conflict.Action.DELETE, nodes.sites.unpack(markers.getFirst().id()), null, null));
       }
     }
-    return List.of();
+    Entry.Value pin = findPinOfHigherCount(node);
+    return pin != null
+            && nodes.getRules().compareTo(MergeRules.FORMAT_4) >= 0
+            && countUnrecordedDeletions(nodes, entry, row, pin) > 0
+        ? List.of(
+            new Conflict.Side(
+                Conflict.Action.EDIT,
+                nodes.sites.unpack(countId),
+                null,
+                nodes.sites.unpack(lastRow.id)),
+            new Conflict.Side(Conflict.Action.DELETE, nodes.sites.unpack(pin.origin()), null, null))
+        : List.of();
+  }
+
+  /**
+   * Returns a pin that a command of format 3 wrote for a higher {@code morerows} than {@code node}
+   * has. A site of format 4 also writes {@link TableAttributes#CHANGED_SPAN}. Reads no other node.
+   */
+  static Entry.@Nullable Value findPinOfHigherCount(Node node) {
+    if (!node.hasKind(EntryKind.ATTRIBUTE)
+        || !RowCopies.hasAttribute(node, TableAttributes.MORE_ROWS::equals)) {
+      return null;
+    }
+    List<Entry.Value> values = node.getValues(EntryKind.ATTRIBUTE);
+    int moreRows =
+        values.stream()
+            .filter(value -> value.name().equals(TableAttributes.MORE_ROWS))
+            .mapToInt(value -> TableAttributes.parseNumber(value.value()))
+            .findFirst()
+            .orElse(0);
+    return values.stream()
+        .filter(pin -> parsePinnedCount(pin) > moreRows)
+        .filter(
+            pin ->
+                values.stream()
+                    .noneMatch(
+                        value ->
+                            value.name().equals(TableAttributes.CHANGED_SPAN)
+                                && PackedIds.getSiteIndex(value.origin())
+                                    == PackedIds.getSiteIndex(pin.origin())))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private static int parsePinnedCount(Entry.Value pin) {
+    Matcher name = SpanRows.PIN_NAME.matcher(pin.name());
+    return name.matches() ? TableAttributes.parseNumber(name.group(2)) : 0;
+  }
+
+  /** Format 3 did not record which of the rows with {@code pin} it deleted. */
+  private static int countUnrecordedDeletions(
+      NodeSource nodes, NodeView entry, Node firstRow, Entry.Value pin) {
+    int count = parsePinnedCount(pin);
+    Predicate<String> namesSpan = SpanRows.createNameFilter(SpanIds.getSpanId(entry));
+    for (Node row = ChildLists.findSibling(nodes, firstRow, 1);
+        row != null && RowCopies.hasAttribute(row, namesSpan);
+        row = ChildLists.findSibling(nodes, row, 1)) {
+      count -= RowCopies.hasAttribute(row, pin.name()::equals) ? 1 : 0;
+    }
+    return count;
   }
 
   private static @Nullable Node findDeletedRow(NodeSource nodes, String attribute) {

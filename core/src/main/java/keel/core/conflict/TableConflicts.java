@@ -1,9 +1,11 @@
 package keel.core.conflict;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 import keel.core.Conflict;
 import keel.core.Id;
+import keel.core.MergeRules;
 import keel.core.Operation;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
@@ -32,7 +34,15 @@ public final class TableConflicts {
         || (node.hasKind(EntryKind.ATTRIBUTE)
             && RowCopies.hasAttribute(
                 node,
-                name -> name.equals(COLUMNS_CHANGED) || name.equals(TableAttributes.CHANGED_SPAN)));
+                name -> name.equals(COLUMNS_CHANGED) || name.equals(TableAttributes.CHANGED_SPAN)))
+        || reusesRows(node)
+        || FormatTwoResize.findPinOfHigherCount(node) != null;
+  }
+
+  private static boolean reusesRows(Node node) {
+    return node.hasKind(EntryKind.ATTRIBUTE)
+        && (node.type.equals("row") || TableSource.GROUP_TYPES.contains(node.type))
+        && RowCopies.hasAttribute(node, TableSource.CONTENT_REFERENCES::contains);
   }
 
   /** {@code hasLateEdit} tests whether a deleted node is listed as {@code edited_while_deleted}. */
@@ -51,7 +61,10 @@ public final class TableConflicts {
     if (!sides.isEmpty()) {
       return sides;
     }
-    Id row = UncoveredSlots.findRow(nodes, node);
+    boolean isExamined =
+        RowCopies.isCopy(node)
+            || RowCopies.hasAttribute(node, TableAttributes.CHANGED_SPAN::equals);
+    Id row = isExamined ? UncoveredSlots.findRow(nodes, node) : null;
     Id entry = nodes.sites.unpack(node.id);
     return row == null
         ? FormatTwoResize.findSides(nodes, node)
@@ -61,15 +74,37 @@ public final class TableConflicts {
   }
 
   private static List<Conflict.Side> findReferenceSides(NodeSource nodes, Node node) {
-    for (Entry.Value value : node.getValues(EntryKind.ATTRIBUTE)) {
-      if (value.name().equals(COLUMNS_CHANGED) && !value.isInitial()) {
-        Id reference = nodes.sites.unpack(node.id);
-        return List.of(
-            new Conflict.Side(Conflict.Action.INSERT, reference, null, reference),
-            new Conflict.Side(
-                Conflict.Action.EDIT, nodes.sites.unpack(value.origin()), null, null));
-      }
+    List<Entry.Value> changes = listEditedValues(node, COLUMNS_CHANGED::equals);
+    if (changes.isEmpty()
+        && reusesRows(node)
+        && nodes.getRules().compareTo(MergeRules.FORMAT_4) >= 0) {
+      changes = listColumnChanges(nodes, node);
     }
-    return List.of();
+    Id reference = nodes.sites.unpack(node.id);
+    return changes.stream()
+        .max(Comparator.comparingLong(Entry.Value::timestamp))
+        .map(
+            change ->
+                List.of(
+                    new Conflict.Side(Conflict.Action.INSERT, reference, null, reference),
+                    new Conflict.Side(
+                        Conflict.Action.EDIT, nodes.sites.unpack(change.origin()), null, null)))
+        .orElse(List.of());
+  }
+
+  /**
+   * Returns the column changes in the table of {@code reference}. A column command is refused
+   * beside a visible reference to another table, so none of them has seen it.
+   */
+  private static List<Entry.Value> listColumnChanges(NodeSource nodes, Node reference) {
+    Node parent = nodes.getOwner(reference.placement);
+    Node table = TableSource.GROUP_TYPES.contains(parent.type) ? nodes.getParent(parent) : parent;
+    return table == null ? List.of() : listEditedValues(table, TableAttributes::isColumnChange);
+  }
+
+  private static List<Entry.Value> listEditedValues(Node node, Predicate<String> isName) {
+    return node.getValues(EntryKind.ATTRIBUTE).stream()
+        .filter(value -> !value.isInitial() && isName.test(value.name()))
+        .toList();
   }
 }

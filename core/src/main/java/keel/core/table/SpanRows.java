@@ -46,7 +46,8 @@ public final class SpanRows {
    */
   static final String COPY_PIN = TableAttributes.PREFIX + "copy-pin-";
 
-  private static final Pattern PIN_NAME = Pattern.compile(SPANNED_BY + "(.+)-([0-9]+)");
+  /** Its groups are the span id and the count. */
+  public static final Pattern PIN_NAME = Pattern.compile(SPANNED_BY + "(.+)-([0-9]+)");
 
   private record PinKey(String spanId, int moreRows) {
     String formatName(String prefix) {

@@ -64,6 +64,11 @@ public final class TableAttributes {
 
   private TableAttributes() {}
 
+  /** Returns whether the table attribute {@code name} inserts, moves or deletes a column. */
+  public static boolean isColumnChange(String name) {
+    return name.startsWith(POSITION) || name.startsWith(DELETED);
+  }
+
   /** Returns a number up to {@link #MAX_COLUMN_NUMBER}, or 0 for any other {@code value}. */
   public static int parseNumber(@Nullable String value) {
     return value != null && NUMBER.matcher(PinnedUnicode.stripWhiteSpace(value)).matches()

@@ -82,7 +82,7 @@ public final class TableSource {
   public static final Set<String> GROUP_TYPES = Set.of("thead", "tbody", "tfoot");
 
   /** The DITA attributes with which an entry shows the content of another. */
-  private static final List<String> CONTENT_REFERENCES = List.of("conref", "conkeyref");
+  public static final List<String> CONTENT_REFERENCES = List.of("conref", "conkeyref");
 
   public final NodeView table;
   public final EntryCopies copies;

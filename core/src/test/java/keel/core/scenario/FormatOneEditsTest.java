@@ -246,6 +246,16 @@ class FormatOneEditsTest {
   }
 
   @Test
+  void lateDeletionBesideAStoredConflictOfFormatOneListsEveryTypedWord() {
+    Peer peer = createPeer(1);
+    readBranches("changed letter").forEach(branch -> peer.receiveEdits(branch.edits));
+    peer.spliceText("p", 0, 0, "Stop. ");
+    peer.receiveEdits(readEdits("deletion"));
+
+    assertThat(String.join("|", listSides(peer))).contains("Stop. Set 10 to 345", "noFw", "nJw");
+  }
+
+  @Test
   void deletionOfFormatOneDividesNoSurrogatePair() {
     List<Edit> edits = readEdits("erased symbol");
     List<Peer> peers = List.of(createPeer(1), createPeer(2));

@@ -217,6 +217,28 @@ class FormatTwoSpanTest {
   }
 
   @Test
+  void reducedCountThatIncludesARowDeletedByFormatThreeIsListed() {
+    Consumer<Peer> deletion =
+        peer -> {
+          Id entry = getEntry(peer, 1, 1);
+          String pin = "keel-spanned-by-" + entry + "-2";
+          peer.apply(
+              new Operation.SetAttribute(entry, "keel-span", entry.toString()),
+              new Operation.SetAttribute(getRow(peer, 2), pin, "true"),
+              new Operation.SetAttribute(getRow(peer, 3), pin, "true"),
+              new Operation.SetAttribute(entry, pin, "true"),
+              new Operation.Delete(getRow(peer, 2)));
+          for (String name : peer.document.getNode(entry).attributes().keySet()) {
+            if (name.matches("keel-(changed-span|removed-row-.*|ends-before-.*)")) {
+              peer.apply(new Operation.SetAttribute(entry, name, null));
+            }
+          }
+        };
+    assertMerge(setMoreRows(1), deletion, "bolt stud B C", "concurrent_split:_");
+    assertMerge(setMoreRows(0), deletion, "bolt B C");
+  }
+
+  @Test
   void copyFollowsTheCommandsOnItsSource() {
     assertMerge(FormatTwo::deleteFirstRow, deleteRow(1), "nut stud B C");
     assertMerge(FormatTwo::deleteFirstRow, deleteRow(3), "nut B C");

@@ -133,7 +133,9 @@ final class ElementFactory {
       appendChildren(node, index.readChildren(node.id()), parent, context, siblings);
     } else if (targetVocabulary == Vocabulary.S1000D
         && (modules.isStaleReference(node)
-            || (!node.id().equals(parent.nodeId) && modules.isEmptyEntry(node)))) {
+            || (!node.id().equals(parent.nodeId)
+                && (modules.isEmptyEntry(node)
+                    || (parent.name.equals("pmEntry") && modules.isEntryText(node)))))) {
       siblings.add(presented.createComment(node));
     } else if (context.reuseDepth > 0 || layout.isPresented(node)) {
       appendPresented(node, element, context, siblings);

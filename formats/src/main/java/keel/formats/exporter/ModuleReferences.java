@@ -45,6 +45,24 @@ final class ModuleReferences {
         && node.id().compareTo(module.node().id()) < 0;
   }
 
+  /** Returns whether {@code node} is a block directly in an entry, where S1000D allows none. */
+  boolean isEntryText(NodeView node) {
+    if (node.parent() == null
+        || node.type().matches("#.*|pmEntry|pmEntryTitle|title|.*Ref")
+        || node.attributes().containsKey(Reserved.UNCHECKED_TAG)
+        || !tree.getType(node.parent()).equals("pmEntry")) {
+      return false;
+    }
+    boolean[] hasModule = {false};
+    index.document.walkSubtree(
+        node.id(),
+        (descendant, _) -> {
+          hasModule[0] |= isModule(descendant);
+          return !hasModule[0];
+        });
+    return !hasModule[0];
+  }
+
   /** Returns whether {@code node} is a new entry that lists nothing yet, which S1000D forbids. */
   boolean isEmptyEntry(NodeView node) {
     if (!node.type().equals("pmEntry")) {
@@ -54,6 +72,9 @@ final class ModuleReferences {
     index.document.walkSubtree(
         node.id(),
         (descendant, _) -> {
+          if (isEntryText(descendant)) {
+            return false;
+          }
           isEmpty[0] &= descendant.type().equals("pmEntry");
           return isEmpty[0];
         });

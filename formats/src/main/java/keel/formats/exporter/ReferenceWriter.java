@@ -93,6 +93,11 @@ final class ReferenceWriter {
   }
 
   private boolean rewriteIdReferences(Markup source, XmlNode element) {
+    if (!SourceScope.listReferencedIds(source.attributes()).isEmpty()
+        && source.attributes().equals(source.holder().attributes())
+        && index.presenter.references.hasUncertainNotice(source.holder())) {
+      return false;
+    }
     // In a module, the reference stays, and each element that names it gets the text.
     if (index.precedingWarnings.containsKey(source.holder().id())
         && namesOmittedWarning(source.holder())) {

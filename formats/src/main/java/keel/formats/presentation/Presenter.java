@@ -48,8 +48,9 @@ public final class Presenter {
   private final SectionNumbers sections;
   private final ItemNumbers items;
   public final Targets targets;
-  final ReferencePresenter references;
+  public final ReferencePresenter references;
   private final TextPresenter texts;
+  final EarlierImports earlierImports;
 
   /** The instance that resolves each key in the key scope of its own element. */
   final Presenter base;
@@ -63,6 +64,7 @@ public final class Presenter {
   public Presenter(ManualTree tree, Supplier<TargetIndex> index) {
     this.tree = tree;
     base = this;
+    earlierImports = new EarlierImports(this, tree);
     reusedNumbers = null;
     titles = new TitleFinder(tree);
     sections = new SectionNumbers(tree, titles);
@@ -77,6 +79,7 @@ public final class Presenter {
     this.reusedNumbers = reusedNumbers;
     tree = base.tree;
     titles = base.titles;
+    earlierImports = base.earlierImports;
     sections = base.sections;
     items =
         base.itemsByKeyScope.computeIfAbsent(
@@ -134,10 +137,7 @@ public final class Presenter {
     List<Presentation.Notice> notices =
         node.attributes().isEmpty() && node.marks().isEmpty()
             ? List.of()
-            : Stream.concat(
-                    references.listNotices(element).stream(),
-                    references.listPushNotices(node).stream())
-                .toList();
+            : references.listAllNotices(element);
     NodeView reused = findReusedNode(node);
     boolean isPlain =
         role == Role.HIDDEN

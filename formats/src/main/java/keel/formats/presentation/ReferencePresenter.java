@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.StringJoiner;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import keel.core.Id;
 import keel.core.Mark;
 import keel.core.NodeState;
 import keel.core.NodeView;
@@ -20,7 +21,7 @@ import keel.formats.xml.Whitespace;
 import org.jspecify.annotations.Nullable;
 
 /** Words what an element takes from elsewhere: cross-references, keys, reused text and warnings. */
-final class ReferencePresenter {
+public final class ReferencePresenter {
   /**
    * References may form cycles, or multiply at each level. These limits apply to each outermost
    * one.
@@ -28,6 +29,8 @@ final class ReferencePresenter {
   private static final int MAX_DEPTH = 8;
 
   private static final int MAX_EXPANSION_COUNT = 200;
+  private static final int MAX_ALTERNATIVE_COUNT = 3;
+
   private static final String ELLIPSIS = "…";
 
   private record NoticeKind(String attribute, Role role, String prefix) {}
@@ -87,6 +90,59 @@ final class ReferencePresenter {
         words.before(), reference.after() + words.after(), reference.link(), reference.blob());
   }
 
+  List<Presentation.Notice> listAllNotices(Markup element) {
+    List<Presentation.Notice> notices = listNotices(element);
+    notices.addAll(listPushNotices(element.holder()));
+    notices.addAll(SharedRows.listColumnNotices(presenter, element.holder()));
+    notices.addAll(presenter.earlierImports.listSelectionNotices(element.holder()));
+    return notices;
+  }
+
+  /**
+   * Returns whether a warning, caution or applicability of {@code node} may be another module's.
+   */
+  public boolean hasUncertainNotice(NodeView node) {
+    Markup element = new Markup(node.type(), node.attributes(), node, false);
+    for (NoticeKind kind : NOTICE_KINDS) {
+      for (String id : Whitespace.splitWords(element.getAttribute(kind.attribute))) {
+        Targets.Target target = targets.findById(element, id);
+        if (target != null && !listAlternatives(element, id, target).isEmpty()) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private String formatDefinitions(Markup element, String id, Targets.Target target) {
+    List<String> alternatives = new ArrayList<>(listAlternatives(element, id, target));
+    if (alternatives.size() > MAX_ALTERNATIVE_COUNT) {
+      alternatives.set(MAX_ALTERNATIVE_COUNT, "and more with the id " + id);
+    }
+    return alternatives.isEmpty()
+        ? formatContent(target)
+        : "[uncertain: this may be a copy from another module. In this module: %s | In others: %s]"
+            .formatted(formatContent(target), String.join(" | ", alternatives));
+  }
+
+  /** Returns the first other contents that {@code id} has where {@code element} may come from. */
+  private List<String> listAlternatives(Markup element, String id, Targets.Target target) {
+    List<Id> definitions = targets.listUnboundDefinitions(id);
+    if (definitions.stream().allMatch(target.node().id()::equals)
+        || !presenter.earlierImports.mayBeUnboundCopy(element.holder())) {
+      return List.of();
+    }
+    String content = formatContent(target);
+    return definitions.stream()
+        .map(tree::findNode)
+        .filter(Objects::nonNull)
+        .map(node -> formatContent(new Targets.Target(node, null)))
+        .filter(other -> !other.equals(content))
+        .distinct()
+        .limit(MAX_ALTERNATIVE_COUNT + 1)
+        .toList();
+  }
+
   List<Presentation.Notice> listNotices(Markup element) {
     List<Presentation.Notice> notices = new ArrayList<>();
     for (NoticeKind kind : NOTICE_KINDS) {
@@ -97,7 +153,9 @@ final class ReferencePresenter {
                 ? new Presentation.Notice(
                     kind.role, kind.prefix + targets.describeMissing(id), Link.BROKEN)
                 : new Presentation.Notice(
-                    kind.role, kind.prefix + formatContent(target), Link.toNode(target.node())));
+                    kind.role,
+                    kind.prefix + formatDefinitions(element, id, target),
+                    Link.toNode(target.node())));
       }
     }
     return notices;

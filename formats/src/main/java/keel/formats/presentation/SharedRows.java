@@ -7,6 +7,7 @@ import java.util.Set;
 import keel.core.ArchiveUnavailableException;
 import keel.core.Id;
 import keel.core.NodeView;
+import keel.core.table.TableAttributes;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,6 +72,21 @@ public final class SharedRows {
       // A joiner must be able to edit before it has the memory area.
     }
     return List.copyOf(references);
+  }
+
+  /** Returns a notice if {@code node} reuses rows of another table whose columns were changed. */
+  static List<Presentation.Notice> listColumnNotices(Presenter presenter, NodeView node) {
+    NodeView source = Grids.holdsCells(node.type()) ? findSourceTable(presenter, node) : null;
+    if (source == null
+        || source.id().equals(Grids.findTable(presenter.tree, node).id())
+        || source.attributes().keySet().stream().noneMatch(TableAttributes::isColumnChange)) {
+      return List.of();
+    }
+    return List.of(
+        new Presentation.Notice(
+            Role.NOTE,
+            "Reused from a table whose columns were changed: these values may belong under other headings.",
+            Link.toNode(source)));
   }
 
   private static void addAllRowsAndGroups(ManualTree tree, Id parent, List<NodeView> parts) {

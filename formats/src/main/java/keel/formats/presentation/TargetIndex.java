@@ -33,6 +33,9 @@ public final class TargetIndex {
   /** The DITA elements that have a {@code conaction} and name its target. */
   final List<Id> pushes = new ArrayList<>();
 
+  /** By XML id, the S1000D warnings, cautions and applicabilities that state no scope. */
+  final Map<String, List<Id>> unboundDefinitions = new HashMap<>();
+
   private TargetIndex() {}
 
   public static TargetIndex build(DocumentView document) {
@@ -73,6 +76,16 @@ public final class TargetIndex {
               if (origins.getLast().vocabulary() == Vocabulary.DITA
                   && node.attributes().getOrDefault("conaction", "").matches("pushreplace|mark")) {
                 index.pushes.add(node.id());
+              }
+              String xmlId = node.attributes().get("id");
+              if (xmlId != null
+                  && origins.getLast().vocabulary() == Vocabulary.S1000D
+                  && !node.attributes().containsKey(Reserved.SCOPE)
+                  && node.type().matches("(warning|caution|applic)(Ref)?")) {
+                index
+                    .unboundDefinitions
+                    .computeIfAbsent(xmlId, _ -> new ArrayList<>())
+                    .add(node.id());
               }
               types.add(node.type());
               observer.accept(node);

@@ -72,6 +72,10 @@ public final class Targets {
     return isIndexed() ? "[missing: " + name + "]" : "[" + name + "]";
   }
 
+  List<Id> listUnboundDefinitions(String xmlId) {
+    return index.get().unboundDefinitions.getOrDefault(xmlId, List.of());
+  }
+
   boolean isIndexed() {
     return !index.get().equals(TargetIndex.EMPTY);
   }

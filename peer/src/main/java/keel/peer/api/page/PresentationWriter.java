@@ -45,7 +45,9 @@ final class PresentationWriter {
     notices.addAll(presentation.notices());
     SourceScope scope = presenter.tree.getOrigin(node).source();
     Set<String> unboundTypes =
-        scope.file().isEmpty() ? Set.of() : SourceScope.listUnboundTypes(node);
+        scope.file().isEmpty() || presenter.references.hasUncertainNotice(node)
+            ? Set.of()
+            : SourceScope.listUnboundTypes(node);
     if (isPrinted
         && notices.isEmpty()
         && unboundTypes.isEmpty()
