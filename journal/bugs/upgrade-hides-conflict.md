@@ -3,6 +3,6 @@
 - **Found by** an independent tester of the operator's tools (a model).
 - **Showed:** concurrent edits of 0.1.0 and 0.2.0 that 0.2.0 had merged now conflict. The export had the conflict, but `GET /conflicts` did not.
 - **Cause:** the list starts from index flags, which format 2 had computed under its own rules.
-- **Fix:** `FormatTwoRepair` computes them again when a checkpoint of format 2 is opened.
+- **Fix:** `EarlierFormatRepair` computes them again when a checkpoint of an earlier format is opened.
 - **Test:** `FormatOneEditsTest.conflictThatFormatTwoDidNotIndexIsListed`.
 - **Cost:** each start decodes every record, until the first checkpoint of format 3; not timed.

@@ -63,6 +63,11 @@ public interface NodeStore {
    */
   Iterator<NodeRecord> scanRecords();
 
+  /** As {@link #scanRecords}, but omits an archive that is not fetched. */
+  default Iterator<NodeRecord> scanFetchedRecords() {
+    return scanRecords();
+  }
+
   /**
    * Reports each record that is not archivable, in any order, and never needs the archive. It may
    * also report archivable and superseded records; the caller checks the newest one.

@@ -472,8 +472,7 @@ class SourceScopeTest {
   }
 
   @Test
-  @ExpectedToFail("a copy does not tell which module its original stands in")
-  void copyKeepsTheWarningOfAStepThatAnEarlierReleaseImported() throws IOException {
+  void copyOfAStepThatAnEarlierReleaseImportedListsItsWarning() throws IOException {
     Document document = createUnboundModules();
     NodeView step = findNode(document, "Panel step");
     applyEdit(
@@ -483,7 +482,9 @@ class SourceScopeTest {
             Position.LAST,
             new NodeContent(
                 step.type(), "", step.text(), step.attributes(), List.of(), List.of())));
-    assertThat(printText(document)).doesNotContain("Deck hazard Panel step");
+    assertThat(printText(document))
+        .doesNotContain("Deck hazard Panel step")
+        .endsWith("In others: Panel hazard] Panel step");
   }
 
   /** Such a paste stored only the type, text and attributes of the original. */
@@ -494,8 +495,9 @@ class SourceScopeTest {
   }
 
   @Test
-  void stepThatAnEarlierReleaseCopiedWithinItsModuleKeepsItsWarning() throws IOException {
-    assertThat(printUnboundCopy("Deck step")).endsWith("Deck hazard Isolate");
+  void stepThatAnEarlierReleaseCopiedWithinItsModuleListsItsWarningFirst() throws IOException {
+    assertThat(printUnboundCopy("Deck step"))
+        .endsWith("In this module: Deck hazard | In others: Panel hazard] Isolate");
   }
 
   @ParameterizedTest
@@ -710,7 +712,14 @@ class SourceScopeTest {
             step,
             Position.LAST,
             new NodeContent("para", "", "New", Map.of("warningRefs", "w"), List.of(), List.of())));
-    assertThat(printText(document)).endsWith("Deck hazard New");
+    // A copy of another module's step would be the same insert.
+    assertThat(printText(document))
+        .endsWith("In this module: Deck hazard | In others: Panel hazard] New");
+
+    Id paragraph = findNode(document, "New").id();
+    applyEdit(document, new Operation.SetAttribute(paragraph, "warningRefs", null));
+    applyEdit(document, new Operation.SetAttribute(paragraph, "warningRefs", "w"));
+    assertThat(printText(document)).endsWith("Warning: Deck hazard New");
   }
 
   @ParameterizedTest

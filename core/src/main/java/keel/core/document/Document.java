@@ -100,13 +100,13 @@ public final class Document extends StateView {
   }
 
   /**
-   * As {@link #open}, for a state that further edits will extend. It corrects what format 2 has
-   * derived wrongly, which takes one pass over such a store.
+   * As {@link #open}, for a state that further edits will extend. It corrects what an earlier
+   * format has derived differently, which takes one pass over such a store.
    */
   public static Document openForEditing(NodeStore store, int deviceId, RandomGenerator random) {
     Document document = open(store, deviceId, random);
-    if (document.header.isFormatTwo && store.hasMemoryArea()) {
-      FormatTwoRepair.repairRecords(store, document.transaction);
+    if (document.header.storedFormatVersion < Edit.FORMAT_VERSION) {
+      EarlierFormatRepair.repairRecords(store, document.transaction);
     }
     return document;
   }

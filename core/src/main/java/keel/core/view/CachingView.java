@@ -16,6 +16,7 @@ import keel.core.state.EntryKind;
 import keel.core.state.Node;
 import keel.core.state.NodeOutline;
 import keel.core.state.NodeSource;
+import keel.core.state.OrderKeys;
 import keel.core.tree.Deletions;
 import keel.core.tree.Joins;
 import org.jspecify.annotations.Nullable;
@@ -89,6 +90,11 @@ public class CachingView extends StateView {
     return id.equals(getRootId())
         ? null
         : header.sites.unpack(lookUp(id).getInitialPlacement().family());
+  }
+
+  /** Returns whether the insert that created {@code id} also created its initial parent. */
+  public final boolean isCreatedWithParent(Id id) {
+    return OrderKeys.getInitialIndex(lookUp(id).getInitialPlacement().key()) >= 0;
   }
 
   /** Returns the id of the move that is in effect for {@code id}, or null. */

@@ -46,8 +46,8 @@ public final class Header {
   /** Whether format 2 has guessed what some edits did to deleted nodes. No merge sets it. */
   public boolean isProvisional;
 
-  /** Whether format 2 has written the store; not stored. */
-  public boolean isFormatTwo;
+  /** The format version that has written the store. Encoding writes the current one. */
+  public int storedFormatVersion = Edit.FORMAT_VERSION;
 
   /** Shared by a document and its snapshots; not stored. */
   public ConflictCache conflicts = new ConflictCache();
@@ -134,7 +134,7 @@ public final class Header {
               + ", but this release reads version "
               + Edit.FORMAT_VERSION);
     }
-    header.isFormatTwo = formatVersion == MIN_FORMAT_VERSION;
+    header.storedFormatVersion = (int) formatVersion;
     long startTimestamp = header.sites.getStartTimestamp(SiteTable.INITIAL_SITE);
     int siteCount = input.readCount();
     header.sites.reserveCapacity(1 + siteCount + siteCount / 16);
@@ -154,7 +154,9 @@ public final class Header {
     header.summary.treeHash = input.readLong();
     header.summary.rejectingNodes = readIds(input);
     int flags =
-        !input.hasRemaining() ? 0 : header.isFormatTwo ? PROVISIONAL_FLAG : input.readByte();
+        !input.hasRemaining()
+            ? 0
+            : formatVersion == MIN_FORMAT_VERSION ? PROVISIONAL_FLAG : input.readByte();
     header.isProvisional = (flags & PROVISIONAL_FLAG) != 0;
     if ((flags & REQUESTS_FLAG) != 0) {
       LatestRequests.readRequests(input).forEach(header.requests::addRequest);

@@ -272,14 +272,15 @@ class FormatOneEditsTest {
         .allSatisfy(peer -> assertThat(peer.getText("p") + listSides(peer)).doesNotContain("?"));
   }
 
-  @Test
-  void conflictThatFormatTwoDidNotIndexIsListed() {
+  @ParameterizedTest
+  @ValueSource(bytes = {2, 3})
+  void conflictThatAnEarlierFormatDidNotIndexIsListed(byte formatVersion) {
     Peer peer = createPeer(1);
     peer.replaceText("p", "ar", "ox");
     peer.receiveEdits(readEdits("deletion"));
     DocumentSnapshot snapshot = peer.document.createSnapshot();
     byte[] header = snapshot.encodeHeader();
-    header[0] = 2;
+    header[0] = formatVersion;
     List<NodeRecord> unindexed = new ArrayList<>();
     snapshot
         .encodeChangedRecords()

@@ -1,24 +1,15 @@
 package keel.formats.presentation;
 
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import keel.core.Id;
 import keel.core.NodeView;
 import keel.formats.xml.Reserved;
 import keel.formats.xml.Titles;
-import org.jspecify.annotations.Nullable;
 
 /** Finds the content whose meaning an import by an earlier release has not recorded. */
 final class EarlierImports {
-  private static final int MAX_REMOVED_ID_COUNT = 32;
-
   private final Presenter presenter;
   private final ManualTree tree;
-  private final Map<Id, Set<Id>> importedNodesByModule = new HashMap<>();
 
   EarlierImports(Presenter presenter, ManualTree tree) {
     this.presenter = presenter;
@@ -41,35 +32,14 @@ final class EarlierImports {
   }
 
   private boolean isImportedWithModule(NodeView node) {
-    NodeView module = node;
-    while (module != null && !module.type().equals("dmodule")) {
-      module = tree.findNode(tree.getDocument().findInitialParent(module.id()));
+    NodeView step = node;
+    while (step != null && !step.type().equals("dmodule")) {
+      step =
+          tree.getDocument().isCreatedWithParent(step.id())
+              ? tree.findNode(tree.getDocument().findInitialParent(step.id()))
+              : null;
     }
-    return module != null
-        && importedNodesByModule
-            .computeIfAbsent(module.id(), this::listImportedNodes)
-            .contains(node.id());
-  }
-
-  /** An import assigns consecutive counters to each node and its label, attributes and marks. */
-  private Set<Id> listImportedNodes(Id module) {
-    Set<Id> ids = new HashSet<>();
-    NodeView node = tree.getNode(module);
-    do {
-      ids.add(node.id());
-      node = findNextNode(node);
-    } while (node != null && ids.contains(tree.getDocument().findInitialParent(node.id())));
-    return ids;
-  }
-
-  /** Edits may have removed up to {@link #MAX_REMOVED_ID_COUNT} attributes and marks. */
-  private @Nullable NodeView findNextNode(NodeView node) {
-    int maxOffset = node.attributes().size() + node.marks().size() + MAX_REMOVED_ID_COUNT;
-    NodeView next = null;
-    for (int offset = 1; next == null && offset <= maxOffset; offset++) {
-      next = tree.findNode(new Id(node.id().site(), node.id().counter() + offset));
-    }
-    return next;
+    return step != null;
   }
 
   /** Returns a notice if the DITA map entry {@code node} prints more than the topic it names. */

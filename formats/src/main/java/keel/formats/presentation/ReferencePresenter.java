@@ -106,7 +106,7 @@ public final class ReferencePresenter {
     for (NoticeKind kind : NOTICE_KINDS) {
       for (String id : Whitespace.splitWords(element.getAttribute(kind.attribute))) {
         Targets.Target target = targets.findById(element, id);
-        if (target != null && !listAlternatives(element, id, target).isEmpty()) {
+        if (target != null && !listAlternatives(element, kind, id, target).isEmpty()) {
           return true;
         }
       }
@@ -114,8 +114,9 @@ public final class ReferencePresenter {
     return false;
   }
 
-  private String formatDefinitions(Markup element, String id, Targets.Target target) {
-    List<String> alternatives = new ArrayList<>(listAlternatives(element, id, target));
+  private String formatDefinitions(
+      Markup element, NoticeKind kind, String id, Targets.Target target) {
+    List<String> alternatives = new ArrayList<>(listAlternatives(element, kind, id, target));
     if (alternatives.size() > MAX_ALTERNATIVE_COUNT) {
       alternatives.set(MAX_ALTERNATIVE_COUNT, "and more with the id " + id);
     }
@@ -126,9 +127,11 @@ public final class ReferencePresenter {
   }
 
   /** Returns the first other contents that {@code id} has where {@code element} may come from. */
-  private List<String> listAlternatives(Markup element, String id, Targets.Target target) {
+  private List<String> listAlternatives(
+      Markup element, NoticeKind kind, String id, Targets.Target target) {
     List<Id> definitions = targets.listUnboundDefinitions(id);
     if (definitions.stream().allMatch(target.node().id()::equals)
+        || tree.getDocument().isAttributeEdited(element.holder().id(), kind.attribute)
         || !presenter.earlierImports.mayBeUnboundCopy(element.holder())) {
       return List.of();
     }
@@ -154,7 +157,7 @@ public final class ReferencePresenter {
                     kind.role, kind.prefix + targets.describeMissing(id), Link.BROKEN)
                 : new Presentation.Notice(
                     kind.role,
-                    kind.prefix + formatDefinitions(element, id, target),
+                    kind.prefix + formatDefinitions(element, kind, id, target),
                     Link.toNode(target.node())));
       }
     }

@@ -82,6 +82,11 @@ public record TableStore(
   @Override
   public Iterator<NodeRecord> scanRecords() {
     checkMemoryArea();
+    return scanFetchedRecords();
+  }
+
+  @Override
+  public Iterator<NodeRecord> scanFetchedRecords() {
     return scanRecords(true).toIterator();
   }
 

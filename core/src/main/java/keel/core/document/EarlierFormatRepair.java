@@ -7,14 +7,14 @@ import keel.core.state.EntryKind;
 import keel.core.state.Node;
 import keel.core.view.RecordIndex;
 
-/** Corrects what format 2 has derived differently from the same entries, and stored. */
-final class FormatTwoRepair {
-  private FormatTwoRepair() {}
+/** Corrects what an earlier format has derived differently from the same entries, and stored. */
+final class EarlierFormatRepair {
+  private EarlierFormatRepair() {}
 
   static void repairRecords(NodeStore store, Transaction state) {
     NodeDecoder decoder = new NodeDecoder(state.header.sites, state.header.symbols);
     store
-        .scanRecords()
+        .scanFetchedRecords()
         .forEachRemaining(
             record -> repairRecord(record, decoder.decode(record.key(), record.bytes()), state));
   }
@@ -27,7 +27,9 @@ final class FormatTwoRepair {
       state.commit(0);
     }
     // If the marker of a format-1 join arrived before the join, a split-off part stayed deleted.
-    if (stored.hasKind(EntryKind.JOIN)) {
+    if (state.header.storedFormatVersion == 2
+        && state.header.hasMemoryArea
+        && stored.hasKind(EntryKind.JOIN)) {
       state.tree.invalidateJoinedParts(state.nodes.getNode(stored.id));
       state.tree.resolve();
       state.commit(0);
