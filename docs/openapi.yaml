@@ -509,6 +509,25 @@ paths:
           description: Success
           content: { application/json: { schema: { $ref: "#/components/schemas/Combination" } } }
         default: { $ref: "#/components/responses/Error" }
+  /api/v1/conflicts/{id}/sides:
+    get:
+      operationId: getSides
+      summary: A text conflict with the whole text of each side
+      description: Reads from the history what a listed side has as `[…]`.
+      parameters:
+        - { $ref: "#/components/parameters/Id" }
+      responses:
+        "200":
+          description: Success
+          content:
+            application/json:
+              schema:
+                allOf: [{ $ref: "#/components/schemas/Conflict" }]
+                type: object
+                required: [incompleteSides]
+                properties:
+                  incompleteSides: { type: array, items: { type: integer }, description: The indexes of the sides whose text this peer's history does not determine }
+        default: { $ref: "#/components/responses/Error" }
   /api/v1/conflicts/count:
     get:
       operationId: countConflicts

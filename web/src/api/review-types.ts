@@ -114,3 +114,8 @@ export interface Combination {
   differences: { versions: MarkedText[]; changedSide: number | null }[];
   combined: MarkedText | null;
 }
+
+export interface ConflictSides extends Pick<Conflict, "sides"> {
+  /** The indexes of the sides whose text the history does not determine. */
+  incompleteSides: number[];
+}

@@ -62,3 +62,27 @@ test("a card names the row and the column of a cell", async ({ startPeers, openE
     "Row 3 “Benzene”, column 2 “Limit”",
   );
 });
+
+test("a card shows and applies a side whose text only the history has", async ({
+  startPeers,
+  openEditor,
+}) => {
+  const [first, second] = await startPeers(SMALL_MANUAL);
+  const node = (await indexNodes(first))(TORQUE);
+  await first.submitEdit("Ada", createSplice(node, 10, "77"));
+  await expect.poll(async () => (await second.api.getNode(node)).text).toContain("77");
+  await editConcurrently(first, second, async () => {
+    for (let count = 0; count < 150; count++) {
+      await first.submitEdit("Ada", createSplice(node, 10, String(10 + (count % 40))));
+    }
+    await second.submitEdit("Ben", createSplice(node, 13, "lbf"));
+  });
+  expect(JSON.stringify(await first.api.requestJson("GET", "/conflicts"))).toContain("[…]");
+
+  const panel = await openPanel(await openEditor(first, "Ada"), "Conflicts 1");
+  const side = panel.getByRole("listitem").filter({ hasText: "Ben wrote" });
+  await expect(side).toContainText("Torque to 77 lbf.");
+  await side.getByRole("button").click();
+  await expect.poll(async () => (await first.api.getNode(node)).text).toBe("Torque to 77 lbf.");
+  await expect(panel).toContainText("No conflicts");
+});

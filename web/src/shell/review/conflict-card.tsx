@@ -1,6 +1,6 @@
 import { h } from "preact";
 import { useEffect, useRef, useState } from "preact/hooks";
-import type { ConflictGroup } from "../../api/review-types";
+import type { ConflictGroup, ConflictSides } from "../../api/review-types";
 import type { Conflict, EditOrigin, NodeContent, NodeLocation, Operation } from "../../api/types";
 import { flattenScripts } from "../../page/clipboard/scripts";
 import { sliceMarks } from "../../page/sync/preview";
@@ -15,6 +15,7 @@ import { explainConflict, type Explanation, type Resolution } from "./explain-co
 import { ActionButton, NodeLink, NodeLinks, QueryStatus } from "./parts";
 
 const CONTEXT_LENGTH = 60;
+const UNKNOWN_TEXT = "[…]";
 
 const PRIORITY_LABELS = { number: "numbers differ", warning: "in a warning", normal: "" };
 
@@ -54,10 +55,20 @@ function explainDeletion({ members }: ConflictGroup, deleted: NodeLocation): Exp
   };
 }
 
-async function loadDetails({ api }: Workspace, conflict: Conflict) {
+/** Reads from the history the text that the listed sides lack. */
+async function loadSides({ api }: Workspace, conflict: Conflict): Promise<ConflictSides> {
+  return conflict.kind === "concurrent_text" &&
+    conflict.sides.some(({ value }) => value?.includes(UNKNOWN_TEXT))
+    ? api.requestJson<ConflictSides>("GET", `/conflicts/${conflict.id}/sides`)
+    : { sides: conflict.sides, incompleteSides: [] };
+}
+
+async function loadDetails(workspace: Workspace, conflict: Conflict) {
+  const { api } = workspace;
+  const { sides: wholeSides, incompleteSides } = await loadSides(workspace, conflict);
   const options = { query: { node: conflict.node } };
   const sides = await Promise.all(
-    conflict.sides.map(async (side) => ({
+    wholeSides.map(async (side) => ({
       ...side,
       ...(await api.requestJson<EditOrigin>("GET", `/edits/${side.entry}/origin`, options)),
     })),
@@ -72,6 +83,7 @@ async function loadDetails({ api }: Workspace, conflict: Conflict) {
   ]);
   return {
     sides,
+    incompleteSides,
     locations: new Map(ids.map((id, index) => [id, locations[index] ?? null])),
     content: node ?? undefined,
   };
@@ -130,7 +142,7 @@ export function ConflictCard({
   }, [isSelected, result.value === undefined]);
   if (!result.value) return result.error ? <QueryStatus result={result} /> : null;
 
-  const { locations, content } = result.value;
+  const { locations, content, incompleteSides } = result.value;
   const { members, priority } = conflict;
   const deletion =
     members.length > 1 ? result.value.sides.find(({ action }) => action === "delete") : undefined;
@@ -188,6 +200,8 @@ export function ConflictCard({
                   {[
                     timeMillis && formatTime(timeMillis),
                     isShown && (location?.state === "deleted" ? "in the memory area" : "shown now"),
+                    incompleteSides.includes(index) &&
+                      `${UNKNOWN_TEXT} is text that this computer cannot read from its history`,
                   ]
                     .filter(Boolean)
                     .join(" · ")}

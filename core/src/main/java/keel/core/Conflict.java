@@ -24,6 +24,10 @@ public record Conflict(
     return separator < 0 ? null : Id.parse(conflictId.substring(0, separator));
   }
 
+  public Conflict withSides(List<Side> newSides) {
+    return new Conflict(id, kind, node, attribute, from, to, newSides);
+  }
+
   /** The lower-case name is the name in the HTTP interface. */
   public enum Kind {
     CONCURRENT_MOVE,

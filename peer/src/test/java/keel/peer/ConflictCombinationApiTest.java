@@ -108,6 +108,29 @@ class ConflictCombinationApiTest {
   }
 
   @Test
+  void prunedSideIsReadCombinedAndChosenWhole() throws Exception {
+    for (int count = 0; count < 150; count++) {
+      first.applyEdit(
+          "{'op':'text','node':'%s','offset':17,'delete':2,'insert':'%d'}", node, 10 + count % 40);
+    }
+    replaceText(second, "Nm", "lbf");
+    JsonNode expected = second.getNode(node);
+    synchronizePeers();
+    assertThat(listConflicts().at("/0/sides/1/value").asText()).contains("[…]");
+    String conflict = listConflicts().at("/0/id").asText();
+
+    JsonNode reply = first.sendGet("/conflicts/" + conflict + "/sides").getJson();
+    assertThat(reply.at("/sides/1/value")).isEqualTo(expected.get("text"));
+    assertThat(reply.get("incompleteSides")).isEmpty();
+    assertThat(getCombination(conflict, "").at("/combined/value").asText())
+        .isEqualTo("Set teh valve to 39 lbf at 105 Pa.");
+    first.applyEdit("{'op':'resolve','conflict':'%s','side':1}", conflict);
+    assertThat(getText(first)).isEqualTo(expected.get("text").asText());
+    assertThat(first.getNode(node).get("marks")).isEqualTo(expected.get("marks"));
+    assertThat(listConflicts()).isEmpty();
+  }
+
+  @Test
   void invalidRequestsAreRefused() throws Exception {
     String conflict = createConflict();
     for (String sides : List.of("0", "0,2,0", "x")) {

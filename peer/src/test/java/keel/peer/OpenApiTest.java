@@ -134,6 +134,7 @@ class OpenApiTest {
     JsonNode conflicts = client.callApi("GET /conflicts?kind=concurrent_text", "", null);
     client.callApi(
         "GET /conflicts/{id}/combination?sides=1", conflicts.at("/items/0/id").asText(), null);
+    client.callApi("GET /conflicts/{id}/sides", conflicts.at("/items/0/id").asText(), null);
     client.callApi("POST /locations?cells=true", "", "{'nodes':['" + ids.getLast() + "']}");
     client.callApi("POST /outline", "", "{'expanded':['" + ids.get(0) + "']}");
     client.callApi("POST /locations", "", "{'nodes':['" + ids.get(1) + "','unknown']}");

@@ -42,6 +42,7 @@ import keel.core.text.TextRange;
 import keel.core.text.UndoRecords;
 import keel.core.text.Words;
 import keel.core.tree.Joins;
+import org.jspecify.annotations.Nullable;
 
 /** Presents the hidden sides in a paragraph as conflicts. Overlapping sides form one conflict. */
 public final class TextConflicts {
@@ -113,6 +114,23 @@ public final class TextConflicts {
     return mayHaveConflict(family)
         ? new TextConflicts(nodes, node, family, false).groupSides(filter)
         : List.of();
+  }
+
+  /**
+   * Returns what {@code nodes} show in the range of {@code item}, which they need not hold; or null
+   * if no join connects its ends.
+   */
+  public static @Nullable Version readRange(NodeSource nodes, Patch.Item<TextSides> item) {
+    Node family = nodes.getNode(item.family());
+    int[] lower = OrderKeys.getBoundAfter(item.content().lower());
+    long member = KeyRange.findOwner(family, EntryKind.TEXT_BOUNDARY, lower, nodes.sites);
+    TextConflicts reader =
+        new TextConflicts(nodes, nodes.getNode(Joins.findHost(nodes, member)), family, false);
+    if (!reader.resolution.hasFamily(item.content().upperFamily())) {
+      return null;
+    }
+    Located range = reader.locateSide(item);
+    return new Version(item.content().winner(), range.shownText, reader.readMarks(range.spans));
   }
 
   /** Returns whether {@code side} may hold a key of {@code range}, or one of its bounds. */
@@ -346,6 +364,7 @@ public final class TextConflicts {
             !contents.add(
                 List.of(
                     version.text(),
+                    identifyUnknownText(version),
                     Marks.computeCoverage(comparesMarks ? version.marks() : List.of()))));
     return new TextConflict(
         spans,
@@ -354,6 +373,16 @@ public final class TextConflicts {
         comparesMarks ? shownMarks : null,
         versions,
         group.stream().map(Located::item).toList());
+  }
+
+  /** Two incomplete sides can differ in the text that they lack. */
+  private List<Long> identifyUnknownText(Version version) {
+    HiddenSide side = version.hidden();
+    return side == null
+            || !side.isIncomplete()
+            || LegacyTextMerger.implementsRules(nodes.getRules())
+        ? List.of()
+        : List.of(side.author(), side.baseDelta());
   }
 
   /** See {@link JoinedWords#countCharacters}. */

@@ -36,6 +36,7 @@ import keel.core.history.MemoryArea;
 import keel.core.history.NodeHistory;
 import keel.core.history.PastTree;
 import keel.core.history.ReadMark;
+import keel.core.history.SideHistory;
 import keel.core.paragraph.NodeViews;
 import keel.core.revert.RevertPlanner;
 import keel.core.state.Entry;
@@ -274,6 +275,11 @@ public final class DocumentSnapshot extends StateView {
   /** Returns the deleted subtrees of this state. */
   public MemoryArea getMemoryArea() {
     return new MemoryArea(getNodes(), new StoreScanner());
+  }
+
+  /** See {@link SideHistory#readSides}. */
+  public List<Conflict.@Nullable Side> readSides(Conflict conflict, EditReader edits) {
+    return SideHistory.readSides(toComparedState(), conflict, edits);
   }
 
   /** Starts a replay of the text from which the sides of {@code conflict} started. */

@@ -17,7 +17,6 @@ import keel.core.state.EntryKind;
 import keel.core.state.KeyRange;
 import keel.core.state.Node;
 import keel.core.state.NodeSource;
-import keel.core.state.StepSink;
 import keel.core.text.Words;
 import keel.core.tree.Joins;
 import keel.core.tree.TextSlice;
@@ -115,35 +114,6 @@ public final class ConflictBase {
   }
 
   private List<Entry.TextHead> listHeads(Edit edit) {
-    List<Entry.TextHead> heads = new ArrayList<>();
-    EditDecoder.inspect(
-        edit,
-        current.sites,
-        new StepSink() {
-          @Override
-          public void insertEntry(long nodeId, Entry entry) {
-            if (entry instanceof Entry.TextHead head && replay.getSourceIds().contains(nodeId)) {
-              heads.add(head);
-            }
-          }
-
-          @Override
-          public void createNode(
-              Entry.Placement initial,
-              String type,
-              long childFamily,
-              long textFamily,
-              String text) {}
-
-          @Override
-          public void removeEntry(long nodeId, long entryId) {}
-
-          @Override
-          public void insertText(long family, int[] key, String characters, long copy) {}
-
-          @Override
-          public void removeText(long family, int siteIndex, int offset, int length, long copy) {}
-        });
-    return heads;
+    return TextSteps.decodeEdit(edit, current.sites, replay.getSourceIds()).heads;
   }
 }

@@ -14,6 +14,10 @@ public record MarkedText(String text, List<Mark> marks) {
     return new MarkedText(text.substring(from, to), Marks.sliceMarks(marks, from, to, 0));
   }
 
+  MarkedText replaceRange(int offset, int length, MarkedText replacement) {
+    return slice(0, offset).concat(replacement).concat(slice(offset + length, text.length()));
+  }
+
   /** A mark that {@code next} continues becomes one mark again, unless it is an inline object. */
   MarkedText concat(MarkedText next) {
     List<Mark> result = new ArrayList<>(marks);

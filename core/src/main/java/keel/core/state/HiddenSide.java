@@ -2,6 +2,8 @@ package keel.core.state;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
+import keel.core.Hashes;
 import keel.core.Mark;
 
 /**
@@ -12,10 +14,14 @@ import keel.core.Mark;
  * @param baseDelta the {@link Text#hashIdentities hash} of its <i>base</i>, the text that both this
  *     side and the winner started from, minus its own; or 0 if unknown. Adding the same characters
  *     to both does not change it. It is shifted left by one bit, which is set if the side's author
- *     has also changed the marks of a number
+ *     has also changed the marks of a number. For an {@linkplain #toArchived archived} side, it is
+ *     the id of its content
  */
 public record HiddenSide(
     long author, String text, List<Mark> marks, List<Source> sources, long baseDelta) {
+  /** Stands for the characters of a side that only the history has. */
+  public static final String UNKNOWN_TEXT = "[…]";
+
   /**
    * The characters from {@code offset} of the side on are {@code run} of the text {@code family}.
    */
@@ -90,6 +96,50 @@ public record HiddenSide(
             run ->
                 OrderKeys.compare(lower, run.key(), sites) < 0
                     && OrderKeys.compare(run.getKey(run.length() - 1), upper, sites) < 0);
+  }
+
+  /** Returns the offset of the first {@link #UNKNOWN_TEXT} that no author typed, or -1. */
+  public int findUnknownText() {
+    int offset = text.indexOf(UNKNOWN_TEXT);
+    while (offset >= 0 && hasKey(offset)) {
+      offset = text.indexOf(UNKNOWN_TEXT, offset + 1);
+    }
+    return offset;
+  }
+
+  private boolean hasKey(int offset) {
+    return sources.stream()
+        .anyMatch(
+            source -> source.offset <= offset && offset < source.offset + source.run.length());
+  }
+
+  public boolean isIncomplete() {
+    return findUnknownText() >= 0;
+  }
+
+  /** A side that pruning has left incomplete has no base. */
+  public boolean isArchived() {
+    return baseDelta != 0 && isIncomplete();
+  }
+
+  /**
+   * Returns this side of an entry with {@code winner}, with an id in place of its content. All
+   * copies of a side have the same id, on every peer.
+   */
+  public HiddenSide toArchived(long winner) {
+    if (isArchived()) {
+      return this;
+    }
+    long hash = Hashes.combine(PackedIds.getCounter(winner), baseDelta);
+    hash = text.chars().asLongStream().reduce(hash, Hashes::combine);
+    for (Mark mark : marks) {
+      hash =
+          LongStream.of(
+                  mark.from(), mark.to(), mark.type().hashCode(), mark.attributes().hashCode())
+              .reduce(hash, Hashes::combine);
+    }
+    return new HiddenSide(
+        author, UNKNOWN_TEXT, List.of(), List.of(), encodeBaseDelta(hash | 1, false));
   }
 
   public HiddenSide withBaseDelta(long newBaseDelta) {

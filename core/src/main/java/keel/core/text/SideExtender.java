@@ -14,7 +14,8 @@ import keel.core.state.SiteTable;
 /**
  * Extends a stored side that is only a part of a sentence with a digit, if an author who had not
  * seen that side has changed the rest. Such a side dates from format 3, or from before its sentence
- * had a digit.
+ * had a digit. Any side is extended over the next word if such an author has removed the space
+ * between them.
  */
 record SideExtender(List<Cell> cells, List<Hunk> hunks, Heads heads, SiteTable sites) {
   /** Bounds the work of a merge in a paragraph whose conflicts nobody resolves. */
@@ -49,12 +50,20 @@ record SideExtender(List<Cell> cells, List<Hunk> hunks, Heads heads, SiteTable s
     int after = findSpace(family, entry.upper(), 1, viewer);
     int start = findBound(before, -1, sides);
     int end = findBound(after, 1, sides);
-    List<Cell> prefix = start == before ? List.of() : cells.subList(start + 1, before + 1);
-    List<Cell> suffix = end == after ? List.of() : cells.subList(after, end);
-    if (!(isChanged(prefix, viewer) || isChanged(suffix, viewer))
-        || Stream.of(prefix, Confirmations.listCells(entry, family, cells, sites), suffix)
+    if (!(isChanged(sliceCells(start + 1, before + 1), viewer)
+            || isChanged(sliceCells(after, end), viewer))
+        || Stream.of(
+                sliceCells(start + 1, before + 1),
+                Confirmations.listCells(entry, family, cells, sites),
+                sliceCells(after, end))
             .flatMap(List::stream)
-            .noneMatch(cell -> Words.hasDigit(cell.render()))
+            .noneMatch(cell -> Words.hasDigit(cell.render()))) {
+      start = findShownSpace(before, -1, viewer);
+      end = findShownSpace(after, 1, viewer);
+    }
+    List<Cell> prefix = sliceCells(start + 1, before + 1);
+    List<Cell> suffix = sliceCells(after, end);
+    if ((prefix.isEmpty() && suffix.isEmpty())
         || !sides.stream()
             .allMatch(
                 side ->
@@ -107,6 +116,29 @@ record SideExtender(List<Cell> cells, List<Hunk> hunks, Heads heads, SiteTable s
       }
     }
     return -1;
+  }
+
+  private List<Cell> sliceCells(int from, int to) {
+    return from == to ? List.of() : cells.subList(from, to);
+  }
+
+  /**
+   * A range covers the next word once the space at its bound is removed. Returns the index past
+   * that word, in the direction {@code step} from the index {@code space}; or {@code space} if it
+   * is shown, or the word is unknown.
+   */
+  private int findShownSpace(int space, int step, Branch viewer) {
+    int index = space;
+    for (; 0 <= index && index < cells.size(); index += step) {
+      Cell cell = cells.get(index);
+      if (cell.text.length() == 0 || !cell.range.equals(cells.get(space).range)) {
+        return space;
+      }
+      if (isSpace(index) && cell.isShown && cell.isIn(viewer)) {
+        break;
+      }
+    }
+    return index;
   }
 
   private boolean isElided(int index) {

@@ -1,6 +1,8 @@
 package keel.core.text;
 
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -9,13 +11,23 @@ import keel.core.state.Entry.TextSides;
 import keel.core.state.EntryKind;
 import keel.core.state.HiddenSide;
 import keel.core.state.Node;
+import keel.core.state.PackedIds;
 
 /** Matches the copies of a side, of which each peer that stores the same merge writes one. */
 public final class SideIndex {
   /** A resolution closes only a text that its author saw, and only against the same winner. */
   private record ClosedKey(long author, long winner, String text, long baseDelta) {
     ClosedKey(TextSides entry, HiddenSide side) {
-      this(side.author(), entry.winner(), side.text(), side.baseDelta());
+      // The id of an archived side covers its original winner.
+      this(
+          side.author(),
+          side.isArchived() ? PackedIds.NONE : entry.winner(),
+          side.text(),
+          side.baseDelta());
+    }
+
+    static ClosedKey ofArchived(TextSides entry, HiddenSide side) {
+      return new ClosedKey(entry, side.toArchived(entry.winner()));
     }
   }
 
@@ -34,22 +46,35 @@ public final class SideIndex {
   private final List<TextSides> entries;
   private final Set<ClosedKey> closedKeys;
 
+  /** The authors of archived sides. Only their sides are compared by id, which costs a hash. */
+  private final LongSet archivedAuthors = new LongOpenHashSet(0);
+
   public SideIndex(Node family) {
     entries = family.getList(EntryKind.TEXT_SIDE);
+    for (TextSides entry : entries) {
+      if (entry.sides().getFirst().isArchived()) {
+        entry.sides().forEach(side -> archivedAuthors.add(side.author()));
+      }
+    }
     closedKeys = collectKeys(true);
   }
 
   /** Returns whether {@code closing}, once it is closed, closes {@code side} of {@code entry}. */
   public static boolean closes(TextSides closing, TextSides entry, HiddenSide side) {
-    ClosedKey key = new ClosedKey(entry, side);
-    return closing.sides().stream().anyMatch(other -> key.equals(new ClosedKey(closing, other)));
+    return closing.sides().stream()
+        .filter(other -> other.author() == side.author())
+        .anyMatch(
+            other ->
+                (side.isArchived() || other.isArchived())
+                    ? ClosedKey.ofArchived(entry, side).equals(ClosedKey.ofArchived(closing, other))
+                    : new ClosedKey(entry, side).equals(new ClosedKey(closing, other)));
   }
 
   public List<HiddenSide> listOpenSides(TextSides entry) {
     return closedKeys.isEmpty()
         ? entry.sides()
         : entry.sides().stream()
-            .filter(side -> !closedKeys.contains(new ClosedKey(entry, side)))
+            .filter(side -> !closedKeys.contains(createKey(entry, side)))
             .toList();
   }
 
@@ -79,16 +104,21 @@ public final class SideIndex {
     return entries.stream()
         .filter(
             entry ->
-                entry.sides().stream()
-                    .noneMatch(side -> openKeys.contains(new ClosedKey(entry, side))))
+                entry.sides().stream().noneMatch(side -> openKeys.contains(createKey(entry, side))))
         .toList();
+  }
+
+  private ClosedKey createKey(TextSides entry, HiddenSide side) {
+    return archivedAuthors.contains(side.author())
+        ? ClosedKey.ofArchived(entry, side)
+        : new ClosedKey(entry, side);
   }
 
   private Set<ClosedKey> collectKeys(boolean isClosed) {
     Set<ClosedKey> keys = new HashSet<>();
     for (TextSides entry : entries) {
       if (entry.isClosed() == isClosed) {
-        entry.sides().forEach(side -> keys.add(new ClosedKey(entry, side)));
+        entry.sides().forEach(side -> keys.add(createKey(entry, side)));
       }
     }
     return keys;

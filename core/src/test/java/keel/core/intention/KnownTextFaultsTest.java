@@ -266,7 +266,6 @@ class KnownTextFaultsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/sentence-rule.md", withExceptions = AssertionError.class)
   void sideOfADeletedWordReplacesNoOtherWord() {
     assertThat(
             IntentionChecker.checkHistories(WorkloadType.SENTENCES, ClockMode.OFFLINE, 40012212, 1)
@@ -281,7 +280,13 @@ class KnownTextFaultsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "the cause is not diagnosed", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "journal/intention-runs-sides.md", withExceptions = AssertionError.class)
+  void hotParagraphLosesNoSide() {
+    assertHistoriesPass(WorkloadType.HOT_PARAGRAPH, 200004133);
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/intention-runs-sides.md", withExceptions = AssertionError.class)
   void hotParagraphDoublesNoToken() {
     assertHistoriesPass(WorkloadType.HOT_PARAGRAPH, 90000529);
   }

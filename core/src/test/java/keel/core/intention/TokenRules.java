@@ -29,6 +29,7 @@ final class TokenRules {
   static final String UNKNOWN_TEXT = "[…]";
 
   private final Function<String, List<String>> tokenizer;
+  private final Function<View, List<Conflict>> conflictReader;
   private final Map<Integer, Intent> intentsByAction = new HashMap<>();
 
   /** The tokens that a splice erased, by the index of its action. */
@@ -39,7 +40,9 @@ final class TokenRules {
    */
   private final Set<String> retypedTokens = new HashSet<>();
 
-  TokenRules(Function<String, List<String>> tokenizer) {
+  TokenRules(
+      Function<String, List<String>> tokenizer, Function<View, List<Conflict>> conflictReader) {
+    this.conflictReader = conflictReader;
     this.tokenizer = tokenizer;
   }
 
@@ -72,7 +75,8 @@ final class TokenRules {
     Set<String> typed = findShownTokens(history.getInitialView());
     Set<String> erased = new HashSet<>();
     Set<String> spliced = new HashSet<>();
-    Set<String> restored = findSideTokens(view);
+    Set<String> sideTokens = findSideTokens(view);
+    Set<String> restored = new HashSet<>(sideTokens);
     for (Action action : history.listActions(view)) {
       Intent intent = getIntent(action);
       authored.addAll(intent.words);
@@ -84,12 +88,12 @@ final class TokenRules {
     checkNone("invented word", subtract(new HashSet<>(view.words), authored));
     authored.addAll(history.separatedWords);
     Set<String> sideWords = new HashSet<>();
-    streamSides(view.conflicts)
+    streamSides(conflictReader.apply(view))
         .filter(side -> !side.contains(UNKNOWN_TEXT))
         .forEach(side -> sideWords.addAll(View.splitWords(side)));
     checkNone("invented word in a side", subtract(sideWords, authored));
     Set<String> present = findShownTokens(view);
-    present.addAll(findSideTokens(view));
+    present.addAll(sideTokens);
     checkNone("lost token", subtract(subtract(typed, erased), present));
     Set<String> visible = new HashSet<>();
     List<String> duplicates = new ArrayList<>(tokenizer.apply(String.join(" ", view.words)));
@@ -133,7 +137,7 @@ final class TokenRules {
   }
 
   private Set<String> findSideTokens(View view) {
-    return findTokens(streamSides(view.conflicts));
+    return findTokens(streamSides(conflictReader.apply(view)));
   }
 
   private Set<String> findTokens(Stream<String> texts) {

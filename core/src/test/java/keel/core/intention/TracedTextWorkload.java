@@ -40,7 +40,8 @@ abstract class TracedTextWorkload extends ParagraphWorkload {
 
   private final Map<Author, Read> readsByAuthor = new HashMap<>();
   private final BitSet staleActions = new BitSet();
-  private final TokenRules rules = new TokenRules(this::listTokens);
+  private final TokenRules rules =
+      new TokenRules(this::listTokens, view -> history.listCompleteConflicts(view));
 
   /** Returns the parts of {@code text} that only one action types. */
   abstract List<String> listTokens(String text);
@@ -126,9 +127,11 @@ abstract class TracedTextWorkload extends ParagraphWorkload {
         history.addCount("sides that cannot be chosen", 1);
         return;
       }
+      Conflict complete =
+          history.listCompleteConflicts(author.view).get(author.view.conflicts.indexOf(conflict));
       Action action =
           history.perform(author, Kind.TYPE, conflict.node(), "side " + side, resolution);
-      rules.recordResolution(action, conflict, side);
+      rules.recordResolution(action, complete, side);
       String typed = readTypedText(author, action);
       if (!typed.isBlank()
           && history.hasAction(

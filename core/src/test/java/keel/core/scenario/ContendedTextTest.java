@@ -11,7 +11,6 @@ import keel.core.document.DocumentNodes;
 import keel.core.state.EntryKind;
 import keel.core.state.NodeSource;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The work that concurrent edits of one paragraph cause on the thread that saves. */
 class ContendedTextTest {
@@ -55,9 +54,6 @@ class ContendedTextTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "unresolved sides stay in the paragraph's record, and each merge reads all of them",
-      withExceptions = AssertionError.class)
   void entryCountOfAContendedParagraphIsBounded() {
     assertThat(countSideEntries(200)).isLessThan(2 * countSideEntries(50));
   }

@@ -10,6 +10,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.StringTokenizer;
 import java.util.stream.Collectors;
+import keel.core.Conflict;
 import keel.core.Edit;
 import keel.core.Id;
 import keel.core.Mark;
@@ -203,6 +204,10 @@ final class Peer {
   }
 
   /** Returns {@code type:text} for each mark. */
+  List<Conflict.Side> readSides(Conflict conflict) {
+    return document.createSnapshot().readSides(conflict, (_, consumer) -> log.forEach(consumer));
+  }
+
   List<String> describeMarks(String name) {
     NodeView node = getNode(name);
     return node.marks().stream()

@@ -27,6 +27,7 @@ class TextPruningTest {
 
     assertThat(pruner.getText("p")).isEqualTo("Set it to 50 Nm. Then stop");
     assertThat(listSides(pruner)).containsExactly("Set it to 50 Nm.", "[…] it to […]55 Nm.");
+    assertThat(readWholeSides(pruner)).containsExactly("Set it to 50 Nm.", "Set it to 155 Nm.");
   }
 
   @Test
@@ -69,6 +70,26 @@ class TextPruningTest {
 
     assertThat(peers.getFirst().getText("p")).isEqualTo("Set it to  Nm. Then wait");
     assertThat(listSides(peers.getFirst())).containsExactlyInAnyOrder("", "5[…]", "[…]5");
+    assertThat(readWholeSides(peers.getFirst())).containsExactlyInAnyOrder("", "50", "15");
+
+    peers.getFirst().replaceText("p", "wait", "stop"); // Stores the merge.
+    assertThat(readWholeSides(peers.getFirst())).containsExactlyInAnyOrder("", "50", "15");
+  }
+
+  @Test
+  void prunedSideIsUnknownIfTheHistoryLacksAnyEdit() {
+    List<Peer> peers = createPeers("Set it to 1150 Nm");
+    Peer pruner = peers.getFirst();
+    Id correction = pruner.replaceText("p", "1", "");
+    Peer.synchronize(peers);
+    pruner.replaceText("p", "1", "");
+    pruneTombstones(pruner);
+    peers.getLast().replaceText("p", "0", "5");
+    Peer.synchronize(peers);
+    assertThat(readWholeSides(pruner)).endsWith("Set it to 155 Nm");
+
+    pruner.log.removeIf(edit -> edit.getId().equals(correction));
+    assertThat(pruner.readSides(pruner.document.listConflicts().getFirst()).getLast()).isNull();
   }
 
   @Test
@@ -186,6 +207,12 @@ class TextPruningTest {
   private static List<String> listSides(Peer peer) {
     assertThat(peer.document.listConflicts()).hasSize(1);
     return peer.document.listConflicts().getFirst().sides().stream()
+        .map(Conflict.Side::value)
+        .toList();
+  }
+
+  private static List<String> readWholeSides(Peer peer) {
+    return peer.readSides(peer.document.listConflicts().getFirst()).stream()
         .map(Conflict.Side::value)
         .toList();
   }

@@ -320,6 +320,7 @@ public final class TextRecorder {
       for (Node family : families) {
         finished.add(family.id);
         Tombstones.prune(edit, family);
+        new SideArchiver(edit, family).archiveOldSides();
         List<Entry.TextHead> heads = listFormerHeads(family.id);
         if (families.size() == 1
             && heads.size() == 1

@@ -212,14 +212,8 @@ public record TextConflictResolver(
                     "the conflict has other sides now"));
   }
 
-  /** A marker that an author typed has keys. */
   private static void checkComplete(HiddenSide side, int sideIndex) {
-    StringBuilder keyless = new StringBuilder(side.text());
-    side.sources()
-        .reversed()
-        .forEach(
-            source -> keyless.delete(source.offset(), source.offset() + source.run().length()));
-    if (keyless.indexOf(Words.UNKNOWN_TEXT) >= 0) {
+    if (side.isIncomplete()) {
       throw Arguments.createBadRequest(
           "side="
               + sideIndex

@@ -7,6 +7,7 @@ import java.util.function.Supplier;
 import keel.core.Edit;
 import keel.core.Id;
 import keel.core.Operation;
+import keel.core.document.DocumentSnapshot;
 import keel.formats.jsonl.NodeJson;
 import keel.formats.presentation.MovedScopes;
 import keel.peer.api.context.ApiContext;
@@ -16,6 +17,7 @@ import keel.peer.http.HttpException;
 import keel.peer.people.Role;
 import keel.storage.EditReceipt;
 import keel.storage.ReplicaListener;
+import keel.storage.StoredEdits;
 import org.jspecify.annotations.Nullable;
 
 /** {@code POST /edits}: applies an edit, and replies once it is durable. */
@@ -46,14 +48,14 @@ public final class EditSubmissionResource implements Handler {
     String key = getIdempotencyKey(exchange);
     Id rootId = context.replica().getDocument().getRootId();
     if (exchange.getBodySize() <= MAX_INLINE_BODY_BYTES) {
-      submitEdit(exchange, EditRequest.parse(exchange.openBody(), rootId), key);
+      submitRequest(exchange, EditRequest.parse(exchange.openBody(), rootId), key);
       return;
     }
     exchange.runStepOn(
         context.requestWorker(),
         _ -> {
           EditRequest request = EditRequest.parse(exchange.openBody(), rootId);
-          exchange.runStepOn(exchange.getEventLoop(), _ -> submitEdit(exchange, request, key));
+          exchange.runStepOn(exchange.getEventLoop(), _ -> submitRequest(exchange, request, key));
         });
   }
 
@@ -87,12 +89,26 @@ public final class EditSubmissionResource implements Handler {
         });
   }
 
-  private void submitEdit(Exchange exchange, EditRequest request, @Nullable String key) {
-    submitEdit(
+  /** The choice of a side may read the history, and does so on a worker. */
+  private void submitRequest(Exchange exchange, EditRequest request, @Nullable String key) {
+    if (request.operations().stream().noneMatch(Operation.Resolve.class::isInstance)) {
+      submitEdit(exchange, request, key, hasUndo(request));
+      return;
+    }
+    DocumentSnapshot snapshot = context.replica().getDocument().createSnapshot();
+    StoredEdits edits = context.replica().getStoredEdits();
+    submitPlannedEdit(
         exchange,
-        request,
-        key,
-        request.operations().stream().anyMatch(Operation.Undo.class::isInstance));
+        request.author(),
+        hasUndo(request),
+        () ->
+            request.operations().stream()
+                .map(operation -> SideChoices.completeChoice(snapshot, edits, operation))
+                .toList());
+  }
+
+  private static boolean hasUndo(EditRequest request) {
+    return request.operations().stream().anyMatch(Operation.Undo.class::isInstance);
   }
 
   private void submitEdit(

@@ -7,8 +7,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import keel.core.Conflict;
-import keel.core.Id;
-import keel.core.InvalidOperationException;
 import keel.core.document.DocumentSnapshot;
 import keel.core.history.ConflictBase;
 import keel.core.history.MarkedText;
@@ -36,7 +34,7 @@ record CombinationResource(ApiContext context) implements Handler {
     exchange.runStepOn(
         context.requestWorker(),
         _ -> {
-          Conflict conflict = getConflict(snapshot, id);
+          Conflict conflict = SideResource.readCompleteConflict(snapshot, edits, id);
           SideComparison comparison = compareSides(snapshot, edits, conflict);
           List<DifferingRange> ranges = comparison.listRanges();
           List<Integer> sideIndexes =
@@ -57,21 +55,6 @@ record CombinationResource(ApiContext context) implements Handler {
                 }
               });
         });
-  }
-
-  private static Conflict getConflict(DocumentSnapshot snapshot, String id) {
-    Id node = Conflict.parseNodeId(id);
-    return (node == null ? List.<Conflict>of() : snapshot.getValueConflicts(node))
-        .stream()
-            .filter(
-                conflict ->
-                    conflict.id().equals(id) && conflict.kind() == Conflict.Kind.CONCURRENT_TEXT)
-            .findFirst()
-            .orElseThrow(
-                () ->
-                    new InvalidOperationException(
-                        InvalidOperationException.Code.UNKNOWN_CONFLICT,
-                        JsonReader.quoteValue(id) + " is not the id of an open text conflict"));
   }
 
   private static SideComparison compareSides(

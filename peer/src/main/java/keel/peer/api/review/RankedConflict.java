@@ -10,6 +10,7 @@ import keel.core.Blob;
 import keel.core.Conflict;
 import keel.core.Edit;
 import keel.core.Id;
+import keel.core.history.SideHistory;
 import keel.core.text.Words;
 
 /**
@@ -60,7 +61,8 @@ record RankedConflict(
     }
     boolean isChoice =
         conflict.kind() == Conflict.Kind.CONCURRENT_MOVE
-            || conflict.sides().stream().allMatch(side -> side.value() != null);
+            || conflict.sides().stream()
+                .allMatch(side -> side.value() != null && !SideHistory.mayBeIncomplete(side));
     return isChoice && sideEdits.size() == conflict.sides().size()
         ? Arrays.asList(
                 conflict.kind(),

@@ -25,6 +25,7 @@ public final class ReviewApi {
     router.addRoute(GET, "/conflicts/count", new ConflictCountResource(context));
     router.addRoute(
         GET, "/conflicts/{id}/combination", withRetry.apply(new CombinationResource(context)));
+    router.addRoute(GET, "/conflicts/{id}/sides", withRetry.apply(new SideResource(context)));
     router.addRoute(GET, "/nodes/{id}/conflicts", conflicts::listSubtreeConflicts);
     router.addRoute(GET, "/edits/{id}/origin", new OriginResource(context)::describeOrigin);
     router.addRoute(GET, "/edits", withRetry.apply(new EditListResource(context, queries)));

@@ -1,0 +1,66 @@
+package keel.peer.api.edit;
+
+import java.util.List;
+import java.util.Objects;
+import keel.core.ArchiveUnavailableException;
+import keel.core.Conflict;
+import keel.core.FixedVersion;
+import keel.core.Id;
+import keel.core.InvalidOperationException;
+import keel.core.Operation;
+import keel.core.document.DocumentSnapshot;
+import keel.core.history.SideHistory;
+import keel.formats.json.JsonReader;
+import keel.storage.StorageException;
+import keel.storage.StoredEdits;
+
+/** Turns the choice of an incomplete side into a resolution with its text from the history. */
+public final class SideChoices {
+  private SideChoices() {}
+
+  /**
+   * Returns {@code operation}, or a resolution with the side's whole text if it chooses an
+   * incomplete side. Reads the disk.
+   */
+  static Operation completeChoice(
+      DocumentSnapshot snapshot, StoredEdits edits, Operation operation) {
+    if (!(operation instanceof Operation.Resolve(String id, int index))) {
+      return operation;
+    }
+    Conflict conflict;
+    try {
+      conflict = getTextConflict(snapshot, id);
+    } catch (InvalidOperationException | ArchiveUnavailableException _) {
+      return operation; // Applying it reports the error, unless the conflict is of another kind.
+    }
+    if (index < 0
+        || index >= conflict.sides().size()
+        || !SideHistory.mayBeIncomplete(conflict.sides().get(index))) {
+      return operation;
+    }
+    Conflict.Side side = snapshot.readSides(conflict, edits::forEachEditAcrossGaps).get(index);
+    if (side == null && !edits.hasEdits(FixedVersion.EMPTY, snapshot.getVersion())) {
+      throw new StorageException(
+          StorageException.Code.HISTORY_UNAVAILABLE,
+          "side=" + index + " needs old edits that this peer has not received yet");
+    }
+    return side == null || side.equals(conflict.sides().get(index))
+        ? operation
+        : new Operation.ResolveText(id, Objects.requireNonNull(side.value()), side.marks());
+  }
+
+  public static Conflict getTextConflict(DocumentSnapshot snapshot, String id) {
+    Id node = Conflict.parseNodeId(id);
+    return (node == null ? List.<Conflict>of() : snapshot.getValueConflicts(node))
+        .stream()
+            .filter(
+                conflict ->
+                    conflict.id().equals(id) && conflict.kind() == Conflict.Kind.CONCURRENT_TEXT)
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    new InvalidOperationException(
+                        InvalidOperationException.Code.UNKNOWN_CONFLICT,
+                        JsonReader.quoteValue(id) + " is not the id of an open text conflict"));
+  }
+}

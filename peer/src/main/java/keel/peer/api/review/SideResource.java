@@ -1,0 +1,54 @@
+package keel.peer.api.review;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import keel.core.Conflict;
+import keel.core.document.DocumentSnapshot;
+import keel.peer.api.context.ApiContext;
+import keel.peer.api.edit.SideChoices;
+import keel.peer.http.Exchange;
+import keel.peer.http.Handler;
+import keel.storage.StoredEdits;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * {@code GET /conflicts/{id}/sides}: a text conflict with the whole text of each side. The history
+ * has what the state lacks.
+ */
+record SideResource(ApiContext context) implements Handler {
+  @Override
+  public void handleRequest(Exchange exchange) {
+    DocumentSnapshot snapshot = context.replica().getDocument().createSnapshot();
+    StoredEdits edits = context.replica().getStoredEdits();
+    String id = exchange.getPathParameter();
+    exchange.runStepOn(
+        context.requestWorker(),
+        _ -> {
+          Conflict listed = SideChoices.getTextConflict(snapshot, id);
+          List<Conflict.@Nullable Side> sides =
+              snapshot.readSides(listed, edits::forEachEditAcrossGaps);
+          int[] incompleteIndexes =
+              IntStream.range(0, sides.size()).filter(index -> sides.get(index) == null).toArray();
+          exchange.sendJson(
+              json -> {
+                ConflictJson.writeFields(json, replaceKnownSides(listed, sides));
+                json.writeFieldName("incompleteSides");
+                json.writeArray(incompleteIndexes, 0, incompleteIndexes.length);
+              });
+        });
+  }
+
+  static Conflict readCompleteConflict(DocumentSnapshot snapshot, StoredEdits edits, String id) {
+    Conflict listed = SideChoices.getTextConflict(snapshot, id);
+    return replaceKnownSides(listed, snapshot.readSides(listed, edits::forEachEditAcrossGaps));
+  }
+
+  private static Conflict replaceKnownSides(Conflict listed, List<Conflict.@Nullable Side> sides) {
+    return listed.withSides(
+        IntStream.range(0, sides.size())
+            .mapToObj(
+                index -> Objects.requireNonNullElse(sides.get(index), listed.sides().get(index)))
+            .toList());
+  }
+}
