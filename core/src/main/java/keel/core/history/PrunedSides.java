@@ -52,6 +52,10 @@ final class PrunedSides {
 
   /** Returns the whole text of the incomplete {@code side}, or null if that is not determined. */
   @Nullable MarkedText replaySide(HiddenSide side) {
+    // Whether a join applies depends on the tree, which a replay does not have.
+    if (edits.stream().anyMatch(steps -> steps.hasJoin)) {
+      return null;
+    }
     for (Merge merge : merges.reversed()) {
       for (HiddenSide original : merge.item.content().sides()) {
         // Later typing may have extended the side at either end.
@@ -74,7 +78,7 @@ final class PrunedSides {
     return null;
   }
 
-  /** A replay has no tree, so its range can differ from the side's after a join or a move. */
+  /** A replay has no tree, so its range can differ from the side's after a move. */
   private static boolean containsKnownText(String text, HiddenSide side) {
     int offset = 0;
     for (int character : side.text().replace(HiddenSide.UNKNOWN_TEXT, "").chars().toArray()) {

@@ -19,6 +19,7 @@ final class TextSteps implements StepSink {
   final List<Patch.Item<Entry.TextSides>> sideEntries = new ArrayList<>(0);
   final LongList removedEntryIds = new LongArrayList();
   boolean changesCharacters;
+  boolean hasJoin;
 
   private final LongSet sourceIds;
 
@@ -44,6 +45,7 @@ final class TextSteps implements StepSink {
     } else if (entry instanceof Entry.TextSides sides && sourceIds.contains(nodeId)) {
       sideEntries.add(new Patch.Item<>(nodeId, sides));
     }
+    hasJoin |= entry instanceof Entry.Join && sourceIds.contains(nodeId);
   }
 
   @Override

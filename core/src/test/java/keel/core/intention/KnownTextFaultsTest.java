@@ -273,6 +273,15 @@ class KnownTextFaultsTest {
         .isEmpty();
   }
 
+  @Test
+  void replayOfJoinedTextFormsNoNewWordInASide() {
+    assertThat(
+            IntentionChecker.checkHistories(
+                    WorkloadType.TRACED_CHARACTERS, ClockMode.OFFLINE, 200002446, 1)
+                .failures())
+        .isEmpty();
+  }
+
   private static void assertHistoriesPass(WorkloadType type, long... seeds) {
     for (long seed : seeds) {
       assertThat(IntentionChecker.checkHistories(type, seed, 1).failures()).isEmpty();
