@@ -284,6 +284,7 @@ paths:
       summary: A snapshot, in the same bytes on all peers that hold the same edits
       parameters:
         - { name: format, in: query, schema: { enum: [jsonl, xml, html, zip], default: jsonl } }
+        - { name: wholeSides, in: query, description: "Reads from the history the text that a side lists as […]; needs jsonl and the present state", schema: { type: boolean, default: false } }
         - { name: allowMissing, in: query, description: "A picture that no reachable peer has gets a placeholder, instead of failing the export", schema: { type: boolean, default: false } }
         - { $ref: "#/components/parameters/Release" }
         - { $ref: "#/components/parameters/AsOf" }
@@ -309,6 +310,7 @@ paths:
       summary: The SHA-256 of the export with the same parameters
       parameters:
         - { name: format, in: query, schema: { enum: [jsonl, xml, html, zip], default: jsonl } }
+        - { name: wholeSides, in: query, description: "Reads from the history the text that a side lists as […]; needs jsonl and the present state", schema: { type: boolean, default: false } }
         - { name: allowMissing, in: query, description: "A picture that no reachable peer has gets a placeholder, instead of failing the export", schema: { type: boolean, default: false } }
         - { $ref: "#/components/parameters/Release" }
         - { $ref: "#/components/parameters/AsOf" }

@@ -19,7 +19,11 @@ are similar, so their count is logarithmic. The id uses the `baseDelta` field, w
 With limits of 3 and 1 instead, 60 `hot_paragraph` histories read 142,333 sides from the history, with no violation.
 
 Costs: the ids still grow with the sides; entries with different bounds are counted apart; exports, releases and the lists of conflicts have `[…]` for an archived side;
-and choosing one types its text, instead of restoring its keys. `keel-check` reads sides from the export, so it would report the tokens of an archived side as lost.
+and choosing one types its text, instead of restoring its keys.
+
+`keel-check` infers the applied edits from the tokens of an export, so it would report those of an archived side as lost. Reading `/conflicts/{id}/sides` after the export
+was rejected, as the state moves on under load. The export takes `wholeSides=true` instead, which reads the history at the export's own snapshot. It is not the default,
+as peers with one version must give equal bytes without any history. A heal therefore hashes the plain export of every peer, and parses one more with whole sides.
 
 ## Filling pruned text
 
@@ -28,6 +32,7 @@ It answers only if the history has every step of the paragraph, and all heads wi
 
 The first version compared only keys. A replay has no tree, so after a join or a move its range lacked words of the side (`traced_words` 45, `traced_characters` 9014439).
 The checker found that, as it now applies its rules to the completed sides. The replayed range must now contain the known text in order.
+That was not enough: `traced_characters` 200002446 (offline) replayed a join that a move had overridden, and gave "AFAF". A text that ever had a join is therefore not replayed.
 
 In 1,500 histories each, before that check, `traced_words` completed 49 of 97 reads of such sides, and `traced_characters` 59 of 285. Of six remaining histories that were read,
 four have a `[…]` that marks a join which a stale client had not seen, and hides no text. Two span paragraphs that their author had not joined.

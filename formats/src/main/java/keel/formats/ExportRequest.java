@@ -1,5 +1,7 @@
 package keel.formats;
 
+import java.util.function.UnaryOperator;
+import keel.core.Conflict;
 import keel.core.DocumentView;
 import keel.core.Id;
 import keel.core.InvalidOperationException;
@@ -14,16 +16,22 @@ import org.jspecify.annotations.Nullable;
  * @param node the root of the subtree; null for the whole manual
  * @param caption names the release or date in XML and HTML; may be empty
  * @param changeBars only HTML has them
+ * @param sideReader completes the sides of a conflict; only JSON Lines uses it
  */
 public record ExportRequest(
     ExportFormat format,
     ExportScope scope,
     @Nullable Id node,
     String caption,
-    ChangeBars changeBars) {
+    ChangeBars changeBars,
+    UnaryOperator<Conflict> sideReader) {
 
   public ExportRequest(ExportFormat format, ExportScope scope, @Nullable Id node) {
-    this(format, scope, node, "", ChangeBars.NONE);
+    this(format, scope, node, "", ChangeBars.NONE, UnaryOperator.identity());
+  }
+
+  public ExportRequest withSideReader(UnaryOperator<Conflict> reader) {
+    return new ExportRequest(format, scope, node, caption, changeBars, reader);
   }
 
   /**

@@ -79,7 +79,9 @@ public final class Formats {
       throws IOException {
     Id root = request.findRoot(document);
     switch (request.format()) {
-      case JSONL -> JsonLinesExporter.writeSubtree(document, root, request.scope(), output);
+      case JSONL ->
+          JsonLinesExporter.writeSubtree(
+              document, root, request.scope(), request.sideReader(), output);
       case XML ->
           XmlExporter.writeDocument(createIndex(document, root, request, blobs), blobs, output);
       case ZIP ->

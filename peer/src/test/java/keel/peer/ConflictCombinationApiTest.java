@@ -122,6 +122,13 @@ class ConflictCombinationApiTest {
     JsonNode reply = first.sendGet("/conflicts/" + conflict + "/sides").getJson();
     assertThat(reply.at("/sides/1/value")).isEqualTo(expected.get("text"));
     assertThat(reply.get("incompleteSides")).isEmpty();
+    assertThat(first.sendGet("/export").body()).contains("[…]");
+    assertThat(first.sendGet("/export?wholeSides=true").body())
+        .contains(expected.get("text").asText())
+        .doesNotContain("[…]");
+    first
+        .sendGet("/export?wholeSides=true&format=xml")
+        .assertError(400, "bad_request", "wholeSides");
     assertThat(getCombination(conflict, "").at("/combined/value").asText())
         .isEqualTo("Set teh valve to 39 lbf at 105 Pa.");
     first.applyEdit("{'op':'resolve','conflict':'%s','side':1}", conflict);

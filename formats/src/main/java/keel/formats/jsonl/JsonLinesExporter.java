@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import keel.core.Conflict;
 import keel.core.DocumentView;
 import keel.core.Id;
@@ -23,7 +24,12 @@ public final class JsonLinesExporter {
   private JsonLinesExporter() {}
 
   public static void writeSubtree(
-      DocumentView document, Id root, ExportScope scope, OutputStream output) throws IOException {
+      DocumentView document,
+      Id root,
+      ExportScope scope,
+      UnaryOperator<Conflict> sideReader,
+      OutputStream output)
+      throws IOException {
     // Listed first, so that a memory area that is not fetched fails before any output.
     List<Id> memoryRoots = scope == ExportScope.ALL ? document.listMemoryRoots() : List.of();
     // A release records the hash of its export, so one of format 2 can get no new field.
@@ -40,13 +46,18 @@ public final class JsonLinesExporter {
                   json,
                   node.id().equals(root) ? removeParent(node) : node,
                   node.id(),
-                  conflicts,
+                  conflicts.stream().map(sideReader).toList(),
                   positions));
       for (Id memoryRoot : memoryRoots) {
         document.walkWithConflicts(
             memoryRoot,
             (node, conflicts) ->
-                writeLine(json, node, document.findTextHost(node.id()), conflicts, positions));
+                writeLine(
+                    json,
+                    node,
+                    document.findTextHost(node.id()),
+                    conflicts.stream().map(sideReader).toList(),
+                    positions));
       }
     } catch (UncheckedIOException e) {
       throw e.getCause();

@@ -2,6 +2,7 @@ package keel.peer.api.edit;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import keel.core.ArchiveUnavailableException;
 import keel.core.Conflict;
 import keel.core.FixedVersion;
@@ -13,8 +14,9 @@ import keel.core.history.SideHistory;
 import keel.formats.json.JsonReader;
 import keel.storage.StorageException;
 import keel.storage.StoredEdits;
+import org.jspecify.annotations.Nullable;
 
-/** Turns the choice of an incomplete side into a resolution with its text from the history. */
+/** Completes listed sides, and the choice of one, with their text from the history. */
 public final class SideChoices {
   private SideChoices() {}
 
@@ -39,14 +41,44 @@ public final class SideChoices {
       return operation;
     }
     Conflict.Side side = snapshot.readSides(conflict, edits::forEachEditAcrossGaps).get(index);
-    if (side == null && !edits.hasEdits(FixedVersion.EMPTY, snapshot.getVersion())) {
-      throw new StorageException(
-          StorageException.Code.HISTORY_UNAVAILABLE,
-          "side=" + index + " needs old edits that this peer has not received yet");
+    if (side == null) {
+      checkHistory(snapshot, edits, conflict);
     }
     return side == null || side.equals(conflict.sides().get(index))
         ? operation
         : new Operation.ResolveText(id, Objects.requireNonNull(side.value()), side.marks());
+  }
+
+  /**
+   * Returns {@code listed} with each side's whole text, as far as a complete history determines it.
+   * Reads the disk.
+   */
+  public static Conflict completeConflict(
+      DocumentSnapshot snapshot, StoredEdits edits, Conflict listed) {
+    List<Conflict.@Nullable Side> sides = snapshot.readSides(listed, edits::forEachEditAcrossGaps);
+    if (sides.contains(null)) {
+      checkHistory(snapshot, edits, listed);
+    }
+    return replaceKnownSides(listed, sides);
+  }
+
+  public static Conflict replaceKnownSides(Conflict listed, List<Conflict.@Nullable Side> sides) {
+    return listed.withSides(
+        IntStream.range(0, sides.size())
+            .mapToObj(
+                index -> Objects.requireNonNullElse(sides.get(index), listed.sides().get(index)))
+            .toList());
+  }
+
+  private static void checkHistory(
+      DocumentSnapshot snapshot, StoredEdits edits, Conflict conflict) {
+    if (!edits.hasEdits(FixedVersion.EMPTY, snapshot.getVersion())) {
+      throw new StorageException(
+          StorageException.Code.HISTORY_UNAVAILABLE,
+          "a side of conflict="
+              + conflict.id()
+              + " needs old edits that this peer has not received yet");
+    }
   }
 
   public static Conflict getTextConflict(DocumentSnapshot snapshot, String id) {

@@ -1,6 +1,6 @@
 package keel.peer.api.read;
 
-import keel.core.DocumentView;
+import java.util.function.UnaryOperator;
 import keel.core.Id;
 import keel.core.document.DocumentSnapshot;
 import keel.formats.ExportFormat;
@@ -30,7 +30,7 @@ public record ExportQuery(
     StateSelector state,
     @Nullable StateSelector baseline) {
   /** The opened state, and what to write of it. */
-  public record Export(DocumentView snapshot, ExportRequest request) {}
+  public record Export(DocumentSnapshot snapshot, ExportRequest request) {}
 
   public ExportQuery {
     if (baseline != null && format != ExportFormat.HTML) {
@@ -55,6 +55,8 @@ public record ExportQuery(
               new Comparison(earlier.snapshot(), snapshot, section, _ -> true), earlier.title());
     }
     return new Export(
-        snapshot, new ExportRequest(format, scope, root, selected.caption(), changeBars));
+        snapshot,
+        new ExportRequest(
+            format, scope, root, selected.caption(), changeBars, UnaryOperator.identity()));
   }
 }

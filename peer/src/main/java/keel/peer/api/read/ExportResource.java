@@ -10,11 +10,14 @@ import keel.formats.jsonl.ExportScope;
 import keel.formats.picture.BlobSource;
 import keel.peer.api.admin.StatusJson;
 import keel.peer.api.context.ApiContext;
+import keel.peer.api.edit.SideChoices;
 import keel.peer.blob.ExportBlobs;
 import keel.peer.http.Exchange;
+import keel.peer.http.HttpException;
 import keel.peer.http.ReplyStream;
 import keel.peer.past.PastStates;
 import keel.peer.past.StateSelector;
+import keel.storage.StoredEdits;
 
 /**
  * {@code GET /export} and {@code GET /export/digest}: a worker writes a snapshot to the client or
@@ -59,6 +62,14 @@ public final class ExportResource {
             Objects.requireNonNullElse(exchange.getQueryParameter("node"), "root"),
             StateSelector.parseState(exchange),
             StateSelector.parseBaseline(exchange));
+    boolean hasWholeSides = "true".equals(exchange.getQueryParameter("wholeSides"));
+    if (hasWholeSides
+        && !(query.format() == ExportFormat.JSONL
+            && query.state() instanceof StateSelector.Present)) {
+      throw HttpException.createBadRequest(
+          "wholeSides=true needs the format jsonl and the present state");
+    }
+    StoredEdits edits = context.replica().getStoredEdits();
     if (query.state() instanceof StateSelector.Present) {
       context.events().addSequenceHeader(exchange);
     }
@@ -71,7 +82,16 @@ public final class ExportResource {
         history -> {
           ExportQuery.Export export = query.openExport(states, history);
           exchange.setReplyHeader("keel-version", StatusJson.formatVersion(export.snapshot()));
-          sender.sendReply(export.snapshot(), export.request(), blobs);
+          sender.sendReply(
+              export.snapshot(),
+              hasWholeSides
+                  ? export
+                      .request()
+                      .withSideReader(
+                          conflict ->
+                              SideChoices.completeConflict(export.snapshot(), edits, conflict))
+                  : export.request(),
+              blobs);
         });
   }
 }

@@ -1,7 +1,6 @@
 package keel.peer.api.review;
 
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.IntStream;
 import keel.core.Conflict;
 import keel.core.document.DocumentSnapshot;
@@ -32,7 +31,7 @@ record SideResource(ApiContext context) implements Handler {
               IntStream.range(0, sides.size()).filter(index -> sides.get(index) == null).toArray();
           exchange.sendJson(
               json -> {
-                ConflictJson.writeFields(json, replaceKnownSides(listed, sides));
+                ConflictJson.writeFields(json, SideChoices.replaceKnownSides(listed, sides));
                 json.writeFieldName("incompleteSides");
                 json.writeArray(incompleteIndexes, 0, incompleteIndexes.length);
               });
@@ -41,14 +40,7 @@ record SideResource(ApiContext context) implements Handler {
 
   static Conflict readCompleteConflict(DocumentSnapshot snapshot, StoredEdits edits, String id) {
     Conflict listed = SideChoices.getTextConflict(snapshot, id);
-    return replaceKnownSides(listed, snapshot.readSides(listed, edits::forEachEditAcrossGaps));
-  }
-
-  private static Conflict replaceKnownSides(Conflict listed, List<Conflict.@Nullable Side> sides) {
-    return listed.withSides(
-        IntStream.range(0, sides.size())
-            .mapToObj(
-                index -> Objects.requireNonNullElse(sides.get(index), listed.sides().get(index)))
-            .toList());
+    return SideChoices.replaceKnownSides(
+        listed, snapshot.readSides(listed, edits::forEachEditAcrossGaps));
   }
 }

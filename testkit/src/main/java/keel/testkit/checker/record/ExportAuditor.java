@@ -64,7 +64,7 @@ final class ExportAuditor {
 
   private Export takeExport(PeerConnection peer) throws IOException {
     long startMillis = System.currentTimeMillis();
-    try (PeerConnection.Download export = peer.openExport()) {
+    try (PeerConnection.Download export = peer.openExportWithWholeSides()) {
       List<ExportedNode> nodes = new ArrayList<>();
       Snapshot snapshot =
           context

@@ -10,6 +10,7 @@ import java.security.DigestInputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -83,13 +84,16 @@ final class HealAuditor implements AutoCloseable {
    */
   History.Heal compareExports(long healMillis, @Nullable LoadGate gate)
       throws InterruptedException {
-    CountDownLatch pendingHeaders = new CountDownLatch(context.peers().size());
-    int parsedPeer = context.history().heals().size() % context.peers().size();
+    CountDownLatch pendingHeaders = new CountDownLatch(context.peers().size() + 1);
+    Future<?> snapshot =
+        executor.submit(
+            () -> {
+              recordSnapshot(pendingHeaders);
+              return null;
+            });
     List<Future<Optional<String>>> digests = new ArrayList<>();
     for (PeerConnection peer : context.peers()) {
-      digests.add(
-          executor.submit(
-              () -> digestExport(peer, pendingHeaders, peer.index() == parsedPeer, gate == null)));
+      digests.add(executor.submit(() -> digestExport(peer, pendingHeaders, gate == null)));
     }
     pendingHeaders.await();
     long exportMillis = System.currentTimeMillis();
@@ -112,22 +116,71 @@ final class HealAuditor implements AutoCloseable {
         errors.add(peer + " gave no whole export: " + e.getCause());
       }
     }
+    try {
+      snapshot.get();
+    } catch (ExecutionException e) {
+      errors.add("no export with whole sides was read: " + e.getCause());
+    }
     History.Heal heal = new History.Heal(healMillis, exportMillis, peersByDigest, errors);
     context.history().heals().add(heal);
     return heal;
   }
 
+  /** Equal digests extend the checks on this one parsed export to all peers. */
+  private void recordSnapshot(CountDownLatch pendingHeaders)
+      throws IOException, InterruptedException {
+    long startMillis = System.currentTimeMillis();
+    PeerConnection peer;
+    PeerConnection.Download export;
+    try {
+      peer = selectPeerWithHistory();
+      export = peer.openExportWithWholeSides();
+    } finally {
+      pendingHeaders.countDown();
+    }
+    long endMillis = System.currentTimeMillis();
+    try (export) {
+      pendingHeaders.await();
+      context
+          .history()
+          .snapshots()
+          .add(
+              context
+                  .manual()
+                  .readSnapshot(
+                      export.body(), peer.index(), startMillis, endMillis, true, _ -> {}));
+    } catch (IOException e) {
+      if (!isPausedSince(peer, endMillis)) {
+        throw e;
+      }
+    }
+  }
+
+  /** Rotates with the heals. A peer without the history cannot read an archived side. */
+  private PeerConnection selectPeerWithHistory() throws IOException {
+    List<PeerConnection> peers = new ArrayList<>(context.peers());
+    Collections.rotate(peers, -context.history().heals().size());
+    for (PeerConnection peer : peers) {
+      if (peer.getJson("/status").path("hasHistory").asBoolean(true)) {
+        return peer;
+      }
+    }
+    return peers.getFirst();
+  }
+
+  private boolean isPausedSince(PeerConnection peer, long startMillis) {
+    return context
+        .faults()
+        .affectsPeer(Fault.Kind.PAUSE, peer.index(), startMillis, System.currentTimeMillis());
+  }
+
   /**
-   * Equal digests extend the checks on the one parsed export to all of them. The result is empty if
-   * a fault of the peer's process began while the body was read, and the read failed.
+   * The result is empty if a fault of the peer's process began while the body was read, and the
+   * read failed.
    */
   private Optional<String> digestExport(
-      PeerConnection peer,
-      CountDownLatch pendingHeaders,
-      boolean isParsed,
-      boolean includesConflicts)
+      PeerConnection peer, CountDownLatch pendingHeaders, boolean includesConflicts)
       throws IOException, InterruptedException, NoSuchAlgorithmException {
-    long startMillis = System.currentTimeMillis();
     PeerConnection.Download export;
     try {
       export = peer.openExport();
@@ -140,24 +193,13 @@ final class HealAuditor implements AutoCloseable {
       pendingHeaders.await();
       MessageDigest digest = MessageDigest.getInstance("SHA-256");
       DigestInputStream body = new DigestInputStream(export.body(), digest);
-      if (isParsed) {
-        context
-            .history()
-            .snapshots()
-            .add(
-                context
-                    .manual()
-                    .readSnapshot(body, peer.index(), startMillis, endMillis, true, _ -> {}));
-      } else {
-        readInSlices(body);
-      }
+      readInSlices(body);
       if (includesConflicts) {
         digestConflicts(peer, digest);
       }
       return Optional.of(HexFormat.of().formatHex(digest.digest()));
     } catch (IOException e) {
-      long failureMillis = System.currentTimeMillis();
-      if (!context.faults().affectsPeer(Fault.Kind.PAUSE, peer.index(), endMillis, failureMillis)) {
+      if (!isPausedSince(peer, endMillis)) {
         throw e;
       }
       return Optional.empty();

@@ -100,6 +100,11 @@ record PeerConnection(int index, String address, String token) {
     return openDownload("/export?format=jsonl&scope=all", EXPORT_TIMEOUT_MILLIS);
   }
 
+  /** Like {@link #openExport}, with the side text that only the history has. */
+  Download openExportWithWholeSides() throws IOException {
+    return openDownload("/export?format=jsonl&scope=all&wholeSides=true", EXPORT_TIMEOUT_MILLIS);
+  }
+
   /** Like {@link #openExport}, without the memory area. */
   Download openManualExport() throws IOException {
     return openDownload("/export?format=jsonl&scope=manual", EXPORT_TIMEOUT_MILLIS);
