@@ -158,8 +158,7 @@ export function explainConflict(
       if (sides[0]!.action === "insert" && sides[1]!.action === "edit") {
         return {
           headline: "A reused row may be under the wrong headings",
-          outcome:
-            "The columns of this table, or of the row's source, changed while it was deleted.",
+          outcome: "The columns of this table, or of the row's source, changed without it.",
           sides: [{ deed: "reused the row" }, { deed: "changed the columns" }],
           resolutions: [
             { label: "Delete the row", operations: [{ op: "delete", node: sides[0]!.target! }] },

@@ -287,6 +287,34 @@ class PageApiTest {
   }
 
   @Test
+  void reusedRowThatIsInsertedDuringAColumnCommandInItsSourceIsListed() throws Exception {
+    for (boolean isCommandFirst : List.of(false, true)) {
+      String xmlId = "source-" + isCommandFirst;
+      String row = FULL_ROW.replace("'row',", "'row','attributes':{'id':'" + xmlId + "'},");
+      String source = insertSection("{'type':'table','children':[" + row + "]}").get(1);
+      // The operation of a column command on a peer that lacks the reference.
+      String move = "{'op':'setAttribute','node':'%s','name':'keel-position-1','value':'2.5'}";
+      if (isCommandFirst) {
+        peer.applyEdit(move, source);
+      }
+      List<String> ids =
+          insertSection(
+              "{'type':'table','children':[%s,{'type':'row','attributes':{'conref':'#%s'}}]}"
+                  .formatted(FULL_ROW, xmlId));
+      if (!isCommandFirst) {
+        assertThat(readPage(ids.getFirst()).findValue("conflicts")).isNull();
+        peer.applyEdit(move, source);
+      }
+
+      JsonNode conflict = readPage(ids.getFirst()).findPath("conflicts").path(0);
+      assertThat(conflict.path("id").asText()).startsWith(ids.getLast());
+      peer.applyEdit("{'op':'dismiss','conflict':'%s'}", conflict.get("id").asText());
+      assertThat(readPage(ids.getFirst()).findValue("conflicts")).isNull();
+      assertThat(readPage(ids.getFirst()).findValue("notices")).isNull();
+    }
+  }
+
+  @Test
   void commandForSeveralTablesChangesAllOrNone() throws Exception {
     String table = "{'type':'table','children':[" + FULL_ROW + "]}";
     List<String> first = insertSection(table);

@@ -2,17 +2,21 @@ package keel.core.conflict;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import keel.core.Conflict;
 import keel.core.Id;
 import keel.core.MergeRules;
 import keel.core.Operation;
+import keel.core.paragraph.NodeViews;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.Node;
 import keel.core.state.NodeSource;
 import keel.core.table.TableAttributes;
 import keel.core.table.TableSource;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the one {@code concurrent_split} conflict that a visible part of a table can have. */
 public final class TableConflicts {
@@ -93,13 +97,31 @@ public final class TableConflicts {
   }
 
   /**
-   * Returns the column changes in the table of {@code reference}. A column command is refused
-   * beside a visible reference to another table, so none of them has seen it.
+   * Returns the column changes in the table of {@code reference} and in that of its source. A
+   * column command is refused beside a visible reference to another table, so none of them has seen
+   * it.
    */
   private static List<Entry.Value> listColumnChanges(NodeSource nodes, Node reference) {
     Node parent = nodes.getOwner(reference.placement);
     Node table = TableSource.GROUP_TYPES.contains(parent.type) ? nodes.getParent(parent) : parent;
-    return table == null ? List.of() : listEditedValues(table, TableAttributes::isColumnChange);
+    Node source = findSourceTable(nodes, reference);
+    return source != null && table != null && source.id == table.id
+        ? List.of()
+        : Stream.of(table, source)
+            .filter(Objects::nonNull)
+            .flatMap(node -> listEditedValues(node, TableAttributes::isColumnChange).stream())
+            .toList();
+  }
+
+  private static @Nullable Node findSourceTable(NodeSource nodes, Node reference) {
+    Id id =
+        Id.parse(
+            NodeViews.createView(nodes, reference)
+                .attributes()
+                .getOrDefault(TableAttributes.SOURCE_TABLE, ""));
+    return id == null || nodes.sites.findIndex(id.site()) < 0
+        ? null
+        : nodes.findVisibleNode(nodes.sites.pack(id));
   }
 
   private static List<Entry.Value> listEditedValues(Node node, Predicate<String> isName) {

@@ -102,7 +102,7 @@ final class UncoveredSlots {
     Id tableId = nodes.sites.unpack(table.table.id);
     String spanId = SpanIds.getSpanId(view);
     UncoveredSlots slots = new UncoveredSlots(new TableSource(table, tableId), spanId);
-    if (slots.parts.stream().anyMatch(slots::passesDeletedColumn)) {
+    if (slots.parts.stream().anyMatch(slots::mayEndAtRetainedColumn)) {
       slots = new UncoveredSlots(new TableSource(new StoredTable(nodes, node), tableId), spanId);
     }
     return slots.findMissingCell(view.id());
@@ -146,7 +146,28 @@ final class UncoveredSlots {
     }
   }
 
-  /** A value in any row of the table retains such a column, which then ends the cell. */
+  /** A value in any row of the table retains a hidden column, which then ends the cell. */
+  private boolean mayEndAtRetainedColumn(Part part) {
+    return passesDeletedColumn(part) || passesUndoneColumn(part);
+  }
+
+  /** Of a column whose insertion was undone, the table keeps only the {@link SpanIds#SPANS}. */
+  private boolean passesUndoneColumn(Part part) {
+    Set<String> names = source.table.attributes().keySet();
+    Grid.Column first = grid.columns().get(part.cell.columnIndex());
+    Grid.Column last = grid.columns().get(part.cell.columnIndex() + part.cell.columnSpan() - 1);
+    return names.stream()
+        .filter(name -> name.startsWith(SpanIds.SPANS))
+        .map(name -> name.substring(SpanIds.SPANS.length()))
+        .filter(id -> TableAttributes.isColumnId(id) && TableSource.getNumber(id) == 0)
+        .filter(id -> !names.contains(TableAttributes.POSITION + id))
+        .map(TableAttributes::getInitialPosition)
+        .anyMatch(
+            position ->
+                first.position().compareTo(position) < 0
+                    && position.compareTo(last.position()) < 0);
+  }
+
   private boolean passesDeletedColumn(Part part) {
     return builder.hiddenColumns.stream()
         .anyMatch(

@@ -31,6 +31,9 @@ public final class TableAttributes {
   /** On an entry: the id of the merged entry that it replaces in its remaining rows or columns. */
   public static final String COPY_OF = PREFIX + "copy-of";
 
+  /** On a reference to rows: the id of their table when the reference was written. */
+  public static final String SOURCE_TABLE = PREFIX + "source-table";
+
   /** On the table, followed by a number: the pin of an original column that no entry names. */
   public static final String ORIGINAL = PREFIX + "original-";
 
@@ -86,7 +89,7 @@ public final class TableAttributes {
   }
 
   /** Returns where the column {@code id} was created; for a random id, after all others. */
-  static BigDecimal getInitialPosition(String id) {
+  public static BigDecimal getInitialPosition(String id) {
     if (!id.startsWith("n")) {
       return new BigDecimal(id);
     }
@@ -95,7 +98,7 @@ public final class TableAttributes {
         : new BigDecimal(id.substring(1).replace('m', '-').replace('p', '.'));
   }
 
-  static boolean isColumnId(String value) {
+  public static boolean isColumnId(String value) {
     return COLUMN_ID.matcher(value).matches();
   }
 

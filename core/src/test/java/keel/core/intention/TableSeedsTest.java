@@ -53,6 +53,31 @@ class TableSeedsTest {
     assertNoViolation(WorkloadType.SPANS, 72012003);
   }
 
+  @Test
+  void cellThatAColumnWithAnUndoneInsertionEndsIsListed() {
+    assertNoViolation(WorkloadType.TABLES, 200031769);
+  }
+
+  @Test
+  void resizeExtendsNoOtherCell() {
+    assertNoViolation(WorkloadType.TABLES, 200025937);
+  }
+
+  @Test
+  void columnThatWasMovedOutOfADeletedCellIsListedAfterItsRestore() {
+    assertNoViolation(WorkloadType.SPANS, 200023605);
+  }
+
+  /** See journal/intention-runs-tables.md. */
+  @Test
+  @ExpectedToFail(
+      value = "the rule ignores a resize if another part of the cell covers the removed column",
+      withExceptions = AssertionError.class)
+  void resizeOfOnePartOfADividedCellIsNoViolation() {
+    assertNoViolation(WorkloadType.SPANS, 200008970);
+    assertNoViolation(WorkloadType.SPANS, 200006025);
+  }
+
   /** See journal/bugs/undone-cell-value-stays-in-tree.md. */
   @Test
   @ExpectedToFail(

@@ -74,11 +74,15 @@ public final class SharedRows {
     return List.copyOf(references);
   }
 
-  /** Returns a notice if {@code node} reuses rows of another table whose columns were changed. */
+  /**
+   * Returns a notice if {@code node} reuses rows of another table whose columns were changed, and
+   * does not name that table. If it does, it has a conflict instead; see {@link SourceTables}.
+   */
   static List<Presentation.Notice> listColumnNotices(Presenter presenter, NodeView node) {
     NodeView source = Grids.holdsCells(node.type()) ? findSourceTable(presenter, node) : null;
     if (source == null
         || source.id().equals(Grids.findTable(presenter.tree, node).id())
+        || source.id().toString().equals(node.attributes().get(TableAttributes.SOURCE_TABLE))
         || source.attributes().keySet().stream().noneMatch(TableAttributes::isColumnChange)) {
       return List.of();
     }

@@ -83,10 +83,18 @@ public final class TablePlanner {
     return new TablePlan(List.copyOf(pins), List.of(setPosition(id, position)));
   }
 
-  /** Lists the merged cells that cover {@code column}, and adds their pins to {@code pins}. */
+  /**
+   * Lists the merged cells that cover {@code column}, and adds their pins to {@code pins}. A
+   * deleted cell stays listed, as it may be restored.
+   */
   private Operation setColumnSpans(
       String column, Predicate<Grid.Cell> coversColumn, Set<Operation> pins) {
-    List<String> spanIds = new ArrayList<>();
+    Set<String> spanIds =
+        new HashSet<>(SpanIds.parseIds(grid.table().attributes().get(SpanIds.SPANS + column)));
+    spanIds.remove("");
+    source.rows.stream()
+        .flatMap(row -> row.entries().stream())
+        .forEach(entry -> SpanIds.listSpanIds(entry.node()).forEach(spanIds::remove));
     for (int rowIndex = grid.rows().size() - 1; rowIndex >= 0; rowIndex--) {
       for (Grid.Cell cell : grid.rows().get(rowIndex).cells()) {
         if (cell.columnSpan() > 1 && coversColumn.test(cell)) {
@@ -361,6 +369,7 @@ public final class TablePlanner {
         }
       }
     }
+    checkNoCellExtends(rowIndex, columnIndex + 1, columnIndex + columnSpan);
     NodeView entry = anchor.entries().getFirst();
     SpanRows spanRows = new SpanRows(source.rows, entry, rowIndex);
     operations.addAll(
@@ -395,6 +404,32 @@ public final class TablePlanner {
     pins.addAll(SpanWitnesses.listChangedSpanPins(entry));
     pins.addAll(pinOriginalColumns());
     return new TablePlan(List.copyOf(pins), operations);
+  }
+
+  /**
+   * Refuses to delete the entries of row {@code rowIndex} from column {@code from} to before {@code
+   * to} if only they end a cell above, which would then take their slots.
+   */
+  private void checkNoCellExtends(int rowIndex, int from, int to) {
+    Grid.Row row = grid.rows().get(rowIndex);
+    for (int index = 0; index < rowIndex; index++) {
+      for (Grid.Cell above : grid.rows().get(index).cells()) {
+        int end = above.columnIndex() + above.columnSpan();
+        if (index + above.rowSpan() == rowIndex
+            && !above.entries().isEmpty()
+            && grid.rows().get(index).group().equals(row.group())
+            && findEntry(index, above.entries().getFirst()).moreRows() >= above.rowSpan()
+            && from <= above.columnIndex()
+            && above.columnIndex() < to
+            && row.cells().stream()
+                .filter(cell -> to <= cell.columnIndex() && cell.columnIndex() < end)
+                .allMatch(cell -> cell.entries().isEmpty())) {
+          throw createBadRequest(
+              describeCell(index, above.columnIndex())
+                  + " was merged over this row too; set its span first");
+        }
+      }
+    }
   }
 
   private SourceEntry findEntry(int rowIndex, NodeView node) {

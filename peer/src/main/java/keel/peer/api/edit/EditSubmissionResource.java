@@ -10,6 +10,7 @@ import keel.core.Operation;
 import keel.core.document.DocumentSnapshot;
 import keel.formats.jsonl.NodeJson;
 import keel.formats.presentation.MovedScopes;
+import keel.formats.presentation.SourceTables;
 import keel.peer.api.context.ApiContext;
 import keel.peer.http.Exchange;
 import keel.peer.http.Handler;
@@ -89,9 +90,10 @@ public final class EditSubmissionResource implements Handler {
         });
   }
 
-  /** The choice of a side may read the history, and does so on a worker. */
+  /** The choice of a side may read the history, and a reused row the manual. Both do so on a worker. */
   private void submitRequest(Exchange exchange, EditRequest request, @Nullable String key) {
-    if (request.operations().stream().noneMatch(Operation.Resolve.class::isInstance)) {
+    if (request.operations().stream().noneMatch(Operation.Resolve.class::isInstance)
+        && !SourceTables.insertsReference(request.operations())) {
       submitEdit(exchange, request, key, hasUndo(request));
       return;
     }
@@ -102,7 +104,7 @@ public final class EditSubmissionResource implements Handler {
         request.author(),
         hasUndo(request),
         () ->
-            request.operations().stream()
+            SourceTables.bindReferences(snapshot, request.operations()).stream()
                 .map(operation -> SideChoices.completeChoice(snapshot, edits, operation))
                 .toList());
   }
