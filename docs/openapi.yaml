@@ -738,6 +738,63 @@ paths:
           description: Success
           content: { application/json: { schema: { type: object } } }
         default: { $ref: "#/components/responses/Error" }
+  /api/v1/exchange/exports:
+    post:
+      operationId: startExchangeExport
+      summary: Write an exchange file for a device
+      parameters:
+        - { name: device, in: query, required: true, description: A name or the start of an id, schema: { type: string } }
+        - { name: partBytes, in: query, description: The largest size of a part, schema: { type: integer, minimum: 262144 } }
+      responses:
+        "200":
+          description: Success
+          content: { application/json: { schema: { $ref: "#/components/schemas/ExchangeJob" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/exchange/exports/{id}:
+    get:
+      operationId: getExchangePart
+      summary: A part of a finished export, for at least an hour or until the peer stops
+      parameters:
+        - { $ref: "#/components/parameters/Id" }
+        - { name: part, in: query, schema: { type: integer, minimum: 1, default: 1 } }
+      responses:
+        "200":
+          description: Success
+          content: { application/octet-stream: {} }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/exchange/segments:
+    post:
+      operationId: storeExchangeSegments
+      summary: Upload a part, or a slice of it that starts at a multiple of 262,144 bytes; `file` is null if nothing is intact
+      requestBody:
+        content: { application/octet-stream: {} }
+      responses:
+        "200":
+          description: Success
+          content: { application/json: { schema: { type: object, required: [file], properties: { file: { type: [string, "null"] } } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/exchange/imports:
+    post:
+      operationId: startExchangeImport
+      summary: Import an uploaded exchange file
+      parameters:
+        - { name: file, in: query, required: true, schema: { type: string } }
+      responses:
+        "200":
+          description: Success
+          content: { application/json: { schema: { $ref: "#/components/schemas/ExchangeJob" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/exchange/jobs/{id}:
+    get:
+      operationId: getExchangeJob
+      summary: Wait up to 20 s for an export or import; its failure is the error reply
+      parameters:
+        - { $ref: "#/components/parameters/Id" }
+      responses:
+        "200":
+          description: Success
+          content: { application/json: { schema: { $ref: "#/components/schemas/ExchangeJob" } } }
+        default: { $ref: "#/components/responses/Error" }
   /api/v1/revocations:
     post:
       operationId: revokeDevices
@@ -1004,6 +1061,20 @@ components:
       description: A refusal or a failure. Nothing has changed, unless the code is `failed`.
       content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
   schemas:
+    ExchangeJob:
+      type: object
+      required: [id, done]
+      description: The other fields are present once `done` is true.
+      properties:
+        id: { type: string }
+        done: { type: boolean }
+        deviceName: { type: string, description: "The recipient of an export, or the writer of an import" }
+        pictureCount: { type: integer }
+        since: { type: [string, "null"], description: "Export: when the recipient was last heard of; null if the file has everything" }
+        parts: { type: array, items: { type: object, required: [name], properties: { name: { type: string } } } }
+        device: { type: string, description: "Import: the writer's id" }
+        written: { type: string, description: "Import: the time on the writer's clock" }
+        hasNewEdits: { type: boolean }
     Attributes: { type: object, additionalProperties: { type: string } }
     NodeState: { enum: [live, retained, deleted] }
     ConflictKind:

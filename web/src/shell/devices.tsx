@@ -2,6 +2,7 @@
 import type { ComponentChildren } from "preact";
 import { useEffect, useState } from "preact/hooks";
 import type { Device, Holder } from "../api/types";
+import { ExchangeFiles } from "./exchange-files";
 import { QueryStatus } from "./review/parts";
 import { useQuery } from "./use-query";
 import { Icon } from "./widgets/icon";
@@ -82,6 +83,7 @@ export function ComputerList({ workspace }: { workspace: Workspace }) {
           );
         })}
       </ul>
+      <ExchangeFiles api={workspace.api} devices={others} />
     </section>
   );
 }

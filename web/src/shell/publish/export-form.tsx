@@ -2,14 +2,13 @@ import { useEffect, useState } from "preact/hooks";
 import { PRESENT_STATE, type RenderedSection } from "../../api/release-types";
 import type { NodeId, NodeSummary } from "../../api/types";
 import { QueryStatus } from "../review/parts";
+import { saveFile } from "../save-file";
 import { describeError, formatTitle } from "../wording";
 import type { Workspace } from "../workspace";
 import { createExportQuery, printDocument, TOO_LONG_MESSAGE } from "./printing";
 import { BaselineSelect, formatState, StateSelect, useReleases } from "./states";
 import { useSection } from "./use-request";
 import type { StateView } from "./viewer-route";
-
-const REVOCATION_DELAY_MILLIS = 60_000;
 
 /**
  * One XML file of a DITA map or an S1000D publication is valid in no schema, so it is not offered.
@@ -31,12 +30,6 @@ function listOutputs(isMultiFile: boolean, isSection: boolean): [value: string, 
 function listScopes({ section, procedures }: RenderedSection): NodeSummary[] {
   const ancestors = section.ancestors.filter(({ isSection }, index) => isSection || index === 0);
   return [...ancestors, section, ...procedures];
-}
-
-function saveFile(content: Blob, name: string): void {
-  const href = URL.createObjectURL(content);
-  Object.assign(document.createElement("a"), { href, download: name }).click();
-  setTimeout(() => URL.revokeObjectURL(href), REVOCATION_DELAY_MILLIS);
 }
 
 /** The content of the dialog that prints or downloads a part of any state of the manual. */

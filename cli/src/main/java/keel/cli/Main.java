@@ -34,6 +34,7 @@ public final class Main {
           SignInCommands.SignOut.class,
           StatusCommand.class,
           HoldersCommand.class,
+          ExchangeCommand.class,
           ImportCommand.class,
           ExportCommand.class,
           ReleaseCommands.Issue.class,

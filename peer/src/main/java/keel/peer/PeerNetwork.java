@@ -258,6 +258,11 @@ final class PeerNetwork implements NetworkControl {
   }
 
   @Override
+  public Replicator getReplicator() {
+    return replicator;
+  }
+
+  @Override
   public AccessControl getAccessControl() {
     return access;
   }

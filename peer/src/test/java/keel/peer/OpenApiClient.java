@@ -53,7 +53,9 @@ final class OpenApiClient {
   JsonNode callApi(String route, String id, String body) throws Exception {
     PeerFixture.Reply reply = sendRequest(route.replace(" /", " /api/v1/"), id, body);
     assertThat(reply.status()).as(route + ": " + reply.body()).isEqualTo(200);
-    return route.startsWith("GET /export") ? MissingNode.getInstance() : reply.getJson();
+    return route.startsWith("GET /export") || route.startsWith("GET /exchange/exports")
+        ? MissingNode.getInstance()
+        : reply.getJson();
   }
 
   /** Sends {@code route}, as in "GET /nodes/{id}?a=b". In {@code body}, ' stands for ". */

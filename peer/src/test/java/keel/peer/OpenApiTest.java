@@ -144,6 +144,7 @@ class OpenApiTest {
     client.callApi("GET /releases", "", null);
     client.callApi("GET /sections/{id}?release=A", ids.get(1), null);
     client.callApi("GET /invitation", "", null);
+    callExchange(client);
     for (String format : List.of("jsonl", "xml", "html", "zip")) {
       client.callApi("GET /export?format=" + format + "&node=" + ids.get(0), "", null);
     }
@@ -153,6 +154,22 @@ class OpenApiTest {
     client.sendRequest("GET /", "", null);
     client.sendRequest("GET /assets/{id}", "absent.js", null);
     client.sendRequest("GET /api/v1/nodes/{id}", "zz-9", null).assertError(404, "unknown_node", "");
+  }
+
+  /** ExchangeFileTest checks the reply of a successful import. */
+  private static void callExchange(OpenApiClient client) throws Exception {
+    String device = null;
+    for (JsonNode listed : client.callApi("GET /devices", "", null).get("devices")) {
+      device = listed.get("status").asText().equals("self") ? device : listed.get("id").asText();
+    }
+    String job =
+        client.callApi("POST /exchange/exports?device=" + device, "", null).get("id").asText();
+    client.callApi("GET /exchange/jobs/{id}", job, null);
+    client.callApi("GET /exchange/exports/{id}?part=1", job, null);
+    client.callApi("POST /exchange/segments", "", null);
+    client
+        .sendRequest("POST /api/v1/exchange/imports?file=" + job, "", null)
+        .assertError(409, "missing_parts", "no part");
   }
 
   private static void callReview(OpenApiClient client) throws Exception {

@@ -12,9 +12,11 @@ import java.util.concurrent.Executor;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import keel.core.ByteReader;
+import keel.core.ByteWriter;
 import keel.peer.access.Roster.Enrollment;
 import keel.peer.link.AccessPolicy;
 import keel.peer.link.DeviceId;
+import keel.peer.link.DeviceKey;
 import keel.peer.link.Exclusion;
 import keel.peer.link.NettyTransport;
 import keel.replication.Link;
@@ -196,6 +198,64 @@ public final class AccessControl {
     }
   }
 
+  /** Call it after {@link #awaitDeviceKey}. */
+  public DeviceKey getDeviceKey() {
+    return Objects.requireNonNull(transport).loadDeviceKey();
+  }
+
+  /**
+   * Returns the public keys to which an exchange file for {@code recipient} is encrypted, since
+   * their devices may lack the current secret.
+   */
+  public List<byte[]> listReaderKeys(Device recipient) throws AccessException {
+    if (policy.isRevoked(recipient.id()) || recipient.status() == Device.Status.EXCLUDED) {
+      throw new AccessException("a revocation refuses the device " + recipient.name());
+    }
+    if (!state.hasRevocations()) {
+      var _ = state.requireCurrentSecret();
+      return List.of();
+    }
+    List<byte[]> keys =
+        roster.listPublicKeys(
+            roster.listEnrollments().stream()
+                .filter(next -> !policy.isRevoked(next.id()))
+                .toList());
+    if (keys.stream().map(DeviceId::fromPublicKey).noneMatch(recipient.id()::equals)) {
+      throw new AccessException(
+          "the public key of "
+              + recipient.name()
+              + " is unknown here; import an exchange file from it first");
+    }
+    return keys;
+  }
+
+  /** Returns the revocations, this device's membership proof and its enrollment. */
+  public byte[] encodeCredentials() {
+    ByteWriter writer = new ByteWriter(256);
+    Encodings.writeField(writer, state.encode());
+    Encodings.writeField(writer, policy.encodeProof(getDeviceKey().getEncodedPublicKey()));
+    Enrollment.write(writer, getOwnEnrollment());
+    return writer.toByteArray();
+  }
+
+  /**
+   * Merges the revocations in the {@link #encodeCredentials} of the holder of {@code publicKey},
+   * and returns its name if they and this peer's admit it, as on a link.
+   */
+  public String admitDevice(byte[] publicKey, byte[] credentials) throws AccessException {
+    ByteReader reader = new ByteReader(credentials);
+    mergeState(new ByteReader(Encodings.readField(reader)));
+    String refusal = policy.describeRefusal(publicKey, Encodings.readField(reader));
+    DeviceId id = DeviceId.fromPublicKey(publicKey);
+    if (refusal != null) {
+      throw new AccessException("the writer " + id + " of the file is refused: " + refusal);
+    }
+    Enrollment claimed = Enrollment.read(reader);
+    Objects.requireNonNull(gossip).addDevice(new Enrollment(id, claimed.name(), claimed.tag()), 0);
+    gossip.addPublicKey(publicKey);
+    return Roster.sanitizeName(claimed.name());
+  }
+
   AccessState getState() {
     return state;
   }
@@ -247,6 +307,7 @@ public final class AccessControl {
   private void enrollSelf(DeviceId id, String name) {
     ownEnrollment = new Enrollment(id, name, policy.computeEnrollmentTag(id));
     Objects.requireNonNull(gossip).addDevice(ownEnrollment, scheduler.getWallClockMillis());
+    gossip.addPublicKey(getDeviceKey().getEncodedPublicKey());
   }
 
   /** Blocks until the pending files are stored, or logs the failure. Callable on any thread. */

@@ -2,6 +2,7 @@ package keel.peer.access;
 
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
@@ -23,10 +24,11 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * frame   = 0xFF type body        (no replication frame starts with 0xFF)
- * HELLO   = state digest, roster digest, the sender's enrollment
+ * HELLO   = state digest, roster digest, the sender's enrollment, keys
  * CHECK   = roster digest         (a receiver with another digest sends its roster)
  * STATE   = AccessState.encode
- * DEVICES = set of (enrollment, varint(seconds since last seen))
+ * DEVICES = set of (enrollment, varint(seconds since last seen)), keys
+ * keys    = set of field(public key)
  * </pre>
  *
  * <p>A new link costs one HELLO each way, which shares a packet with the replicator's first frame.
@@ -54,7 +56,7 @@ final class AccessGossip implements LinkListener {
   private final LinkListener delegate;
   private final ToLongFunction<Link> sightingMillis;
   private final Scheduler scheduler;
-  private final List<Enrollment> unsentDevices = new ArrayList<>();
+  private final Set<Enrollment> unsentDevices = new LinkedHashSet<>();
   private final Set<Link> congestedLinks = new HashSet<>();
   private int exchangeCount;
   private boolean isSaveScheduled;
@@ -89,6 +91,7 @@ final class AccessGossip implements LinkListener {
     writer.writeLong(control.getState().computeDigest());
     writer.writeLong(roster.getDigest());
     Enrollment.write(writer, control.getOwnEnrollment());
+    writePublicKeys(writer, List.of(control.getOwnEnrollment()));
     link.send(writer.toByteArray());
     delegate.onLinkOpened(link);
   }
@@ -155,9 +158,20 @@ final class AccessGossip implements LinkListener {
     Enrollment added =
         roster.addDevice(
             enrollment, control.getPolicy(), scheduler.getWallClockMillis(), lastSeenMillis);
-    if (added == null) {
-      return;
+    if (added != null) {
+      announceDevice(added);
     }
+  }
+
+  /** Adds the key of a known device. A new key is flooded and saved. */
+  void addPublicKey(byte[] key) {
+    Enrollment owner = roster.addPublicKey(key);
+    if (owner != null) {
+      announceDevice(owner);
+    }
+  }
+
+  private void announceDevice(Enrollment added) {
     if (unsentDevices.isEmpty()) {
       scheduleTask(this::broadcastNewDevices, BATCH_DELAY_MILLIS);
     }
@@ -181,7 +195,7 @@ final class AccessGossip implements LinkListener {
           schedulePeriodicExchange();
           List<Link> links = List.copyOf(transport.listOpenLinks().keySet());
           if (!links.isEmpty()) {
-            sendRoster(links.get(random.nextInt(links.size())));
+            sendSightings(links.get(random.nextInt(links.size())));
             exchangeCount++;
           }
           if (exchangeCount >= EXCHANGES_PER_SAVE || control.hasUnsavedFiles()) {
@@ -210,6 +224,7 @@ final class AccessGossip implements LinkListener {
           addDevice(
               Enrollment.read(reader), sentMillis - reader.readInt(Integer.MAX_VALUE) * 1000L);
         }
+        Roster.readPublicKeys(reader).forEach(this::addPublicKey);
       }
       default -> throw new MalformedDataException("unknown access frame type " + type);
     }
@@ -220,6 +235,7 @@ final class AccessGossip implements LinkListener {
     long rosterDigest = reader.readLong();
     long previousDigest = roster.getDigest();
     addDevice(Enrollment.read(reader), scheduler.getWallClockMillis());
+    Roster.readPublicKeys(reader).forEach(this::addPublicKey);
     if (roster.getDigest() != previousDigest) {
       control.saveRoster(); // Without a delay, since no other peer may know this device yet.
     }
@@ -239,7 +255,7 @@ final class AccessGossip implements LinkListener {
   }
 
   private void broadcastNewDevices() {
-    List<byte[]> frames = encodeDevices(unsentDevices);
+    List<byte[]> frames = encodeDevices(List.copyOf(unsentDevices), true);
     unsentDevices.clear();
     for (Link link : transport.listOpenLinks().keySet()) {
       frames.forEach(frame -> sendFrame(link, frame));
@@ -250,9 +266,17 @@ final class AccessGossip implements LinkListener {
   private void sendRoster(Link link) {
     if (link.isWritable()) {
       control.recordLinkedDevices();
-      encodeDevices(roster.listEnrollments()).forEach(frame -> sendFrame(link, frame));
+      encodeDevices(roster.listEnrollments(), true).forEach(frame -> sendFrame(link, frame));
     } else {
       scheduleRetry(link);
+    }
+  }
+
+  /** Omits the public keys, which would triple the size. */
+  private void sendSightings(Link link) {
+    if (link.isWritable()) {
+      control.recordLinkedDevices();
+      encodeDevices(roster.listEnrollments(), false).forEach(frame -> sendFrame(link, frame));
     }
   }
 
@@ -274,23 +298,30 @@ final class AccessGossip implements LinkListener {
     control.saveRoster();
   }
 
-  private List<byte[]> encodeDevices(List<Enrollment> enrollments) {
+  private List<byte[]> encodeDevices(List<Enrollment> enrollments, boolean hasKeys) {
     long nowMillis = scheduler.getWallClockMillis();
     List<byte[]> frames = new ArrayList<>();
     for (int start = 0; start < enrollments.size(); start += MAX_DEVICES_PER_FRAME) {
+      List<Enrollment> batch =
+          enrollments.subList(start, Math.min(enrollments.size(), start + MAX_DEVICES_PER_FRAME));
       ByteWriter writer = beginFrame(DEVICES);
       Encodings.writeSet(
           writer,
-          enrollments.subList(start, Math.min(enrollments.size(), start + MAX_DEVICES_PER_FRAME)),
+          batch,
           (output, enrollment) -> {
             Enrollment.write(output, enrollment);
             // Ages need no common clock. The extra second keeps delivery delays from accumulating.
             long ageMillis = nowMillis - roster.getLastSeenMillis(enrollment.id());
             output.writeVarint(Math.clamp(Math.ceilDiv(ageMillis, 1000) + 1, 0, Integer.MAX_VALUE));
           });
+      writePublicKeys(writer, hasKeys ? batch : List.of());
       frames.add(writer.toByteArray());
     }
     return frames;
+  }
+
+  private void writePublicKeys(ByteWriter writer, List<Enrollment> enrollments) {
+    Encodings.writeSet(writer, roster.listPublicKeys(enrollments), Encodings::writeField);
   }
 
   private static byte[] encodeStateFrame(byte[] encodedState) {

@@ -114,23 +114,30 @@ public record RevocationRequest(
       throws AccessException {
     Set<DeviceId> ids = new HashSet<>();
     for (String selector : selectors) {
-      // Ids take precedence, because a device can choose another's id as its name.
-      List<Device> matches =
-          devices.stream()
-              .filter(_ -> selector.length() >= MIN_ID_PREFIX_LENGTH)
-              .filter(device -> device.id().toString().startsWith(selector))
-              .toList();
-      if (matches.isEmpty()) {
-        matches = devices.stream().filter(device -> device.name().equals(selector)).toList();
-      }
-      if (matches.size() != 1) {
-        throw new AccessException(
-            "\"%s\" matches %d devices, expected one; give a name or at least %d digits of an id from `keel devices`%s"
-                .formatted(selector, matches.size(), MIN_ID_PREFIX_LENGTH, formatDevices(matches)));
-      }
-      ids.add(matches.getFirst().id());
+      ids.add(findDevice(selector, devices).id());
     }
     return ids;
+  }
+
+  /**
+   * Returns the one of {@code devices} whose name, or the start of whose id, is {@code selector}.
+   */
+  public static Device findDevice(String selector, List<Device> devices) throws AccessException {
+    // Ids take precedence, because a device can choose another's id as its name.
+    List<Device> matches =
+        devices.stream()
+            .filter(_ -> selector.length() >= MIN_ID_PREFIX_LENGTH)
+            .filter(device -> device.id().toString().startsWith(selector))
+            .toList();
+    if (matches.isEmpty()) {
+      matches = devices.stream().filter(device -> device.name().equals(selector)).toList();
+    }
+    if (matches.size() != 1) {
+      throw new AccessException(
+          "\"%s\" matches %d devices, expected one; give a name or at least %d digits of an id from `keel devices`%s"
+              .formatted(selector, matches.size(), MIN_ID_PREFIX_LENGTH, formatDevices(matches)));
+    }
+    return matches.getFirst();
   }
 
   private static String formatDevices(List<Device> devices) {

@@ -44,6 +44,9 @@ final class Roster {
     final long firstSeenMillis;
     long lastSeenMillis;
 
+    /** Null for a device that has not run since format 4. */
+    byte @Nullable [] publicKey;
+
     Entry(Enrollment enrollment, long firstSeenMillis, long lastSeenMillis) {
       this.enrollment = enrollment;
       this.firstSeenMillis = firstSeenMillis;
@@ -83,6 +86,31 @@ final class Roster {
     excludedEntries.remove(received.id);
     putEntry(new Entry(enrollment, nowMillis, lastSeenMillis));
     return enrollment;
+  }
+
+  /**
+   * Returns the enrollment of the device whose id is the hash of {@code key}, if that key is new.
+   */
+  @Nullable Enrollment addPublicKey(byte[] key) {
+    Entry entry = entries.get(DeviceId.fromPublicKey(key));
+    if (entry == null || entry.publicKey != null) {
+      return null;
+    }
+    entry.publicKey = key;
+    digest ^= entry.enrollment.id.low();
+    return entry.enrollment;
+  }
+
+  /** Returns the known public keys of {@code enrollments}, without those of excluded devices. */
+  List<byte[]> listPublicKeys(List<Enrollment> enrollments) {
+    List<byte[]> keys = new ArrayList<>();
+    for (Enrollment enrollment : enrollments) {
+      Entry entry = entries.get(enrollment.id);
+      if (entry != null && entry.publicKey != null) {
+        keys.add(entry.publicKey);
+      }
+    }
+    return keys;
   }
 
   void recordSighting(DeviceId device, long millis) {
@@ -142,7 +170,10 @@ final class Roster {
     return devices;
   }
 
-  /** Layout on disk: set of (enrollment, first seen, last seen), in epoch milliseconds. */
+  /**
+   * Layout on disk: set of (enrollment, first seen, last seen), in epoch milliseconds, then a set
+   * of field(public key), which format 3 lacks.
+   */
   byte[] encode() {
     ByteWriter writer = new ByteWriter(64 * entries.size() + 8);
     List<Entry> allEntries = listAllEntries();
@@ -152,6 +183,7 @@ final class Roster {
       writer.writeLong(entry.firstSeenMillis);
       writer.writeLong(entry.lastSeenMillis);
     }
+    Encodings.writeSet(writer, listPublicKeys(listEnrollments()), Encodings::writeField);
     return writer.toByteArray();
   }
 
@@ -161,7 +193,13 @@ final class Roster {
     for (int remaining = reader.readCount(); remaining > 0; remaining--) {
       roster.putEntry(new Entry(Enrollment.read(reader), reader.readLong(), reader.readLong()));
     }
+    readPublicKeys(reader).forEach(roster::addPublicKey);
     return roster;
+  }
+
+  /** Reads the last field of a file or frame, which earlier releases neither write nor read. */
+  static Set<byte[]> readPublicKeys(ByteReader reader) {
+    return reader.hasRemaining() ? Encodings.readSet(reader, Encodings::readField) : Set.of();
   }
 
   private List<Entry> listAllEntries() {
@@ -176,6 +214,7 @@ final class Roster {
 
   private void putEntry(Entry entry) {
     entries.put(entry.enrollment.id, entry);
-    digest ^= entry.enrollment.id.high();
+    digest ^=
+        entry.enrollment.id.high() ^ (entry.publicKey == null ? 0 : entry.enrollment.id.low());
   }
 }

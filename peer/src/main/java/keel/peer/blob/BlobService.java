@@ -136,6 +136,21 @@ public final class BlobService implements BlobStorage {
         .whenCompleteAsync((_, _) -> {}, scheduler);
   }
 
+  /** Yields the hashes of the stored blobs. */
+  public CompletableFuture<List<String>> listHashes() {
+    return started.thenApply(_ -> exchange.listHashes());
+  }
+
+  /** Stores and announces a blob of another peer, unless it is stored. */
+  public CompletableFuture<Void> importBlob(Blob blob) {
+    return started.thenCompose(
+        _ ->
+            exchange.isStored(blob.sha256())
+                ? started
+                : writeReceivedBlob(blob, false)
+                    .thenRunAsync(() -> exchange.addBlob(blob.sha256(), false), scheduler));
+  }
+
   /** Returns those of {@code hashes} that are not known to be stored. */
   List<String> selectMissing(Set<String> hashes) {
     return hashes.stream().filter(hash -> !exchange.isStored(hash)).toList();

@@ -124,6 +124,32 @@ public final class AccessPolicy {
     return Arrays.copyOf(computeHmac(manualId, "keel announcement 1", message), FINGERPRINT_BYTES);
   }
 
+  /** Returns a key for each known secret, which is different for each {@code salt}. */
+  public List<byte[]> deriveFileKeys(byte[] salt) {
+    return secrets.stream()
+        .map(secret -> computeHmac(secret, "keel exchange file 1", salt))
+        .toList();
+  }
+
+  /** Returns whether the first of {@link #deriveFileKeys} is unknown to every revoked device. */
+  public boolean hasCurrentSecret() {
+    return hasCurrentSecret;
+  }
+
+  public byte[] encodeProof(byte[] encodedPublicKey) {
+    return createProof(encodedPublicKey).encode();
+  }
+
+  /** As {@link #checkProof}, for the result of {@link #encodeProof}. */
+  public @Nullable String describeRefusal(byte[] encodedPublicKey, byte[] encodedProof) {
+    try {
+      Refusal refusal = checkProof(encodedPublicKey, MembershipProof.decode(encodedProof));
+      return refusal == null ? null : refusal.getDescription();
+    } catch (RefusedException e) {
+      return e.getMessage();
+    }
+  }
+
   /** Retired secrets get tags too, so that a device that missed a revocation admits this one. */
   MembershipProof createProof(byte[] encodedPublicKey) {
     List<byte[]> tags = new ArrayList<>();

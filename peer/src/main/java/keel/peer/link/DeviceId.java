@@ -7,7 +7,7 @@ import java.util.HexFormat;
 
 /** Identifies a data directory: the first 128 bits of the SHA-256 of its public key. */
 public record DeviceId(long high, long low) {
-  static DeviceId fromPublicKey(byte[] encodedPublicKey) {
+  public static DeviceId fromPublicKey(byte[] encodedPublicKey) {
     try {
       ByteBuffer hash =
           ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(encodedPublicKey));

@@ -120,12 +120,12 @@ public final class DeviceKey {
     return DeviceId.fromPublicKey(encodedPublicKey);
   }
 
-  PrivateKey getPrivateKey() {
+  public PrivateKey getPrivateKey() {
     return privateKey;
   }
 
   /** Returns the DER of the X.509 SubjectPublicKeyInfo. */
-  byte[] getEncodedPublicKey() {
+  public byte[] getEncodedPublicKey() {
     return encodedPublicKey.clone();
   }
 

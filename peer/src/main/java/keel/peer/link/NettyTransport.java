@@ -340,8 +340,11 @@ public final class NettyTransport implements Transport, AutoCloseable {
     }
   }
 
-  /** Synchronized so that only one worker creates a device key, and none after {@link #close}. */
-  private synchronized DeviceKey loadDeviceKey() {
+  /**
+   * Synchronized so that only one worker creates a device key, and none after {@link #close}. It
+   * reads no file after {@link #getOwnDevice}.
+   */
+  public synchronized DeviceKey loadDeviceKey() {
     if (isClosed) {
       throw new IllegalStateException("the transport is closed");
     }

@@ -119,6 +119,11 @@ public final class BlobExchange {
     return inventory.countUnsentBlobs();
   }
 
+  /** Records that another peer stores the blob {@code key}. */
+  public void markSent(long key) {
+    inventory.markSent(key);
+  }
+
   /** Sets the keys of the blobs that the manual names. */
   public void setReferencedKeys(long[] keys) {
     referencedKeys = keys;

@@ -235,7 +235,14 @@ final class Inventory {
   private void recordRemoteKey(Neighbor neighbor, long key) {
     if (!isStored(key)) {
       neighbor.offeredKeys.add(key);
-    } else if (sentListener != null && unsentKeys.remove(key)) {
+    } else {
+      markSent(key);
+    }
+  }
+
+  /** Records that another peer stores the blob {@code key}. */
+  void markSent(long key) {
+    if (sentListener != null && unsentKeys.remove(key)) {
       sentListener.accept(hashesByKey.get(key));
     }
   }

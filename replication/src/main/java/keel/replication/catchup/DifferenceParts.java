@@ -79,7 +79,7 @@ public final class DifferenceParts {
     return new Difference.Edits(new EditCodec().decodeEdits(encoded));
   }
 
-  static Part encodeHistory(HistoryPart history) {
+  public static Part encodeHistory(HistoryPart history) {
     Part part = encodePart(new Difference.Edits(history.edits()));
     ByteWriter description = new ByteWriter(64);
     description.writeBytes(part.description());
@@ -87,7 +87,7 @@ public final class DifferenceParts {
     return new Part(description.toByteArray(), part.bytes());
   }
 
-  static HistoryPart decodeHistory(Part part) {
+  public static HistoryPart decodeHistory(Part part) {
     if (!(decodePart(part) instanceof Difference.Edits(List<Edit> edits))) {
       throw new MalformedDataException("history arrived as a composition");
     }

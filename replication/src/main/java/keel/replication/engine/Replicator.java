@@ -2,10 +2,15 @@ package keel.replication.engine;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import keel.core.ByteReader;
+import keel.core.Difference;
 import keel.core.Edit;
+import keel.core.EditRange;
+import keel.core.FixedVersion;
 import keel.core.MalformedDataException;
+import keel.core.Version;
 import keel.replication.AddressStore;
 import keel.replication.Link;
 import keel.replication.LinkListener;
@@ -209,6 +214,20 @@ public final class Replicator implements LinkListener {
   /** Sends up to 4 KB to the reachable peers, without order, storage or retry. */
   public void broadcastEphemeral(byte[] payload) {
     ephemeral.broadcast(payload);
+  }
+
+  /**
+   * Merges a difference from an exchange file, whose causal predecessors are merged. Completes once
+   * it is merged, or was dropped as invalid.
+   */
+  public CompletableFuture<Void> importDifference(Difference difference) {
+    return catchUp.merger.enqueueDifference(null, difference);
+  }
+
+  /** Records that another device durably stores the history up to {@code stored}. */
+  public void confirmEdits(Version stored) {
+    var _ = unsentEdits.confirmEdits(List.of(new EditRange(FixedVersion.EMPTY, stored)), List.of());
+    storedState.saveState();
   }
 
   public BlobExchange getBlobs() {

@@ -5,6 +5,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -119,6 +121,7 @@ public final class Holdings {
     polls.addTopic(
         Polls.Topic.EDIT,
         question -> new Census(new Id(question.readLong(), question.readInt(Integer.MAX_VALUE))));
+    polls.addTopic(Polls.Topic.RECEIPT, question -> new ReceiptSearch(table, question.readLong()));
   }
 
   /**
@@ -176,6 +179,31 @@ public final class Holdings {
         census,
         () -> result.complete(census.combineByDevice()));
     return result;
+  }
+
+  /** Yields the latest receipt of a device that any reachable peer keeps. */
+  public CompletableFuture<Optional<Receipt>> findReceipt(long deviceKey) {
+    CompletableFuture<Optional<Receipt>> result = new CompletableFuture<>();
+    ByteWriter question = new ByteWriter(Long.BYTES);
+    question.writeLong(deviceKey);
+    ReceiptSearch search = new ReceiptSearch(table, deviceKey);
+    polls.startPoll(
+        Polls.Topic.RECEIPT,
+        question.toByteArray(),
+        search,
+        () -> result.complete(search.getLatest()));
+    return result;
+  }
+
+  /** Keeps a receipt that came in an exchange file, unless a later one of that copy is kept. */
+  public void addReceipt(long copyId, Receipt receipt) {
+    table.addReceipt(new CopyKey(receipt.deviceKey(), copyId), receipt);
+    saveReceipts();
+  }
+
+  /** Returns what distinguishes this directory from its copies, after {@link #start}. */
+  public long getCopyId() {
+    return Objects.requireNonNull(device).identity.getKey().copyId();
   }
 
   public void onReceipt(Connection connection, ByteReader message) {

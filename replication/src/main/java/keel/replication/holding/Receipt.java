@@ -11,9 +11,9 @@ import keel.replication.version.Counters;
  * @param counters a lower bound of its version
  * @param isFetching as in {@link Holding}
  */
-record Receipt(long deviceKey, long millis, boolean isFetching, Counters counters) {
+public record Receipt(long deviceKey, long millis, boolean isFetching, Counters counters) {
   /** A receipt lists the sites that changed last, so that its size does not grow with the years. */
-  static final int MAX_SITE_COUNT = 2048;
+  public static final int MAX_SITE_COUNT = 2048;
 
   static Receipt readFrom(ByteReader reader) {
     return new Receipt(

@@ -41,9 +41,21 @@ final class ReceiptTable {
             connection, _ -> new Sender(CopyKey.UNKNOWN_COPY_ID, new Counters()));
     Counters counters = sender.counters;
     change.counters().forEachSite(counters::setCounter);
-    receipts.putLast(
+    putReceipt(
         new CopyKey(change.deviceKey(), sender.copyId),
         new Receipt(change.deviceKey(), change.millis(), change.isFetching(), counters));
+  }
+
+  void addReceipt(CopyKey copy, Receipt receipt) {
+    Receipt known = receipts.get(copy);
+    if (known == null || known.millis() <= receipt.millis()) {
+      putReceipt(copy, receipt);
+      hasUnsavedDeparture = true;
+    }
+  }
+
+  private void putReceipt(CopyKey copy, Receipt receipt) {
+    receipts.putLast(copy, receipt);
     while (receipts.size() > MAX_DEVICE_COUNT) {
       receipts.pollFirstEntry();
     }

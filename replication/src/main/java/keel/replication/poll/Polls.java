@@ -27,7 +27,8 @@ public final class Polls {
   /** What a question is about. Ordinals are sent on the wire. */
   public enum Topic {
     BLOB,
-    EDIT
+    EDIT,
+    RECEIPT
   }
 
   private static final int TIMEOUT_MILLIS = 4000;

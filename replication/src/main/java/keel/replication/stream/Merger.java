@@ -80,7 +80,8 @@ public final class Merger {
    *
    * @return completes once it has left the queue
    */
-  public CompletableFuture<Void> enqueueDifference(Connection source, Difference difference) {
+  public CompletableFuture<Void> enqueueDifference(
+      @Nullable Connection source, Difference difference) {
     scheduleRound(0);
     return queue.addEntry(difference, source).removal;
   }

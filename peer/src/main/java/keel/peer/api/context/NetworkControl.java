@@ -9,6 +9,7 @@ import keel.peer.access.AccessException;
 import keel.peer.access.Device;
 import keel.peer.link.Exclusion;
 import keel.replication.ReplicationStatus;
+import keel.replication.engine.Replicator;
 import keel.replication.holding.Holding;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +58,8 @@ public interface NetworkControl {
   void setOnline(boolean isOnline);
 
   AccessControl getAccessControl();
+
+  Replicator getReplicator();
 
   /** Yields the encoded invitation, with this peer's addresses first. */
   CompletableFuture<String> createInvitation() throws AccessException;

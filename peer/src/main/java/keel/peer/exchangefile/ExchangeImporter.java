@@ -1,0 +1,172 @@
+package keel.peer.exchangefile;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import keel.core.Blob;
+import keel.core.ByteReader;
+import keel.core.Difference;
+import keel.core.EditRange;
+import keel.core.HistoryPart;
+import keel.core.MalformedDataException;
+import keel.core.Version;
+import keel.peer.access.Encodings;
+import keel.peer.link.DeviceId;
+import keel.replication.catchup.DifferenceParts;
+import keel.replication.holding.Receipt;
+import keel.replication.transfer.Part;
+import keel.replication.version.Counters;
+import keel.replication.version.EditRanges;
+
+/**
+ * Merges an exchange file as a download from its writer would be merged. An import that is
+ * interrupted leaves a causally closed prefix, and can be repeated. Blocks a worker.
+ */
+public final class ExchangeImporter {
+  /**
+   * A finished import, which is durable.
+   *
+   * @param writtenMillis on the writer's clock
+   * @param hasNewEdits false for a repeated or outdated file
+   */
+  public record Result(
+      DeviceId writer,
+      String writerName,
+      long writtenMillis,
+      boolean hasNewEdits,
+      int pictureCount) {}
+
+  private final LocalPeer peer;
+  private final PartStore store;
+
+  public ExchangeImporter(LocalPeer peer, PartStore store) {
+    this.peer = peer;
+    this.store = store;
+  }
+
+  public Result importFile(UUID fileId) throws IOException {
+    Path file = store.assembleEnvelope(fileId);
+    try (Envelope.Reader envelope =
+        new Envelope.Reader(
+            file,
+            peer.callTask(peer.access()::getDeviceKey),
+            peer.callTask(peer.access()::getPolicy))) {
+      return importRecords(envelope);
+    } catch (GeneralSecurityException | MalformedDataException e) {
+      throw ExchangeFileException.createInvalid("the file is invalid: " + e.getMessage());
+    } finally {
+      Files.deleteIfExists(file);
+    }
+  }
+
+  private Result importRecords(Envelope.Reader envelope)
+      throws IOException, GeneralSecurityException {
+    ByteReader introduction =
+        new ByteReader(Objects.requireNonNullElse(envelope.readRecord(), new byte[0]));
+    if (RecordType.readFrom(introduction) != RecordType.INTRODUCTION) {
+      throw new MalformedDataException("its first record is no introduction");
+    }
+    byte[] credentials = Encodings.readField(introduction);
+    String writerName =
+        peer.callTask(() -> peer.access().admitDevice(envelope.writerKey, credentials));
+    peer.access().writeFiles();
+    DeviceId writer = DeviceId.fromPublicKey(envelope.writerKey);
+    DeviceReport report = DeviceReport.decode(Encodings.readField(introduction));
+    recordReport(writer, report);
+    requirePredecessors(
+        writerName,
+        report,
+        EditRanges.readRange(new ByteReader(Encodings.readField(introduction))));
+
+    boolean hasNewEdits = !holdsVersion(report.version());
+    int pictureCount = 0;
+    for (byte[] bytes = envelope.readRecord(); bytes != null; bytes = envelope.readRecord()) {
+      ByteReader reader = new ByteReader(bytes);
+      RecordType type = RecordType.readFrom(reader);
+      Part part = new Part(Encodings.readField(reader), Encodings.readField(reader));
+      switch (type) {
+        case INTRODUCTION -> throw new MalformedDataException("it has a second introduction");
+        case DIFFERENCE -> mergeDifference(DifferenceParts.decodePart(part));
+        case HISTORY -> storeHistory(DifferenceParts.decodeHistory(part));
+        case BLOB -> {
+          Blob blob =
+              Blob.fromContent(
+                  new String(part.description(), StandardCharsets.UTF_8), part.bytes());
+          peer.awaitTask(() -> peer.blobs().importBlob(blob));
+          pictureCount++;
+        }
+      }
+    }
+    peer.awaitTask(peer.replica()::flush);
+    return new Result(writer, writerName, report.millis(), hasNewEdits, pictureCount);
+  }
+
+  /** The report of an outdated file replaces a later one, which only makes the next file larger. */
+  private void recordReport(DeviceId writer, DeviceReport report) throws IOException {
+    if (writer.equals(peer.callTask(peer.access()::getDeviceKey).getId())) {
+      return; // Its own file confirms nothing to a device.
+    }
+    store.writeReport(writer, report);
+    Counters stored = report.computeStoredVersion();
+    peer.callTask(
+        () -> {
+          peer.access()
+              .recordSightings(
+                  Map.of(writer.high(), Math.min(report.millis(), System.currentTimeMillis())));
+          peer.replicator().confirmEdits(stored);
+          report.blobKeys().forEach(peer.replicator().getBlobs()::markSent);
+          peer.replicator()
+              .getHoldings()
+              .addReceipt(
+                  report.copyId(),
+                  new Receipt(
+                      writer.high(), report.millis(), !report.gaps().isEmpty(), report.version()));
+          return true;
+        });
+  }
+
+  /** Each edit of the writer that the file omits may be a cause of those that it has. */
+  private void requirePredecessors(String writerName, DeviceReport report, EditRange range)
+      throws ExchangeFileException {
+    Counters required = Counters.copyOf(report.version());
+    range.to().forEachSite((site, _) -> required.setCounter(site, range.from().getCounter(site)));
+    if (!holdsVersion(required)) {
+      throw new ExchangeFileException(
+          ExchangeFileException.Code.MISSING_EDITS,
+          "the file builds on edits that this device lacks, so none is merged. Import it on the device that it was written for; or write a file for %s, which imports it and then writes one for this device"
+              .formatted(writerName));
+    }
+  }
+
+  /** One at a time, since the next one may depend on it. */
+  private void mergeDifference(Difference difference) {
+    peer.awaitTask(() -> peer.replicator().importDifference(difference));
+    if (!holdsVersion(EditRanges.computeRange(difference).to())) {
+      throw new MalformedDataException("some of its edits could not be merged");
+    }
+  }
+
+  private void storeHistory(HistoryPart part) {
+    if (peer.callTask(peer.replica()::hasHistory)) {
+      return;
+    }
+    if (part.followsMissingEdits()) {
+      peer.awaitTask(() -> peer.replica().splitHistoryGaps(part));
+    }
+    peer.awaitTask(
+        () ->
+            peer.replica()
+                .appendHistory(part.edits())
+                .thenRun(peer.replicator()::onDocumentReplaced));
+  }
+
+  private boolean holdsVersion(Version version) {
+    return peer.callTask(
+        () -> Counters.copyOf(version).isCoveredBy(peer.replica().getDocument().getVersion()));
+  }
+}

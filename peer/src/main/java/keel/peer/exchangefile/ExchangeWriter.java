@@ -1,0 +1,243 @@
+package keel.peer.exchangefile;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
+import java.security.GeneralSecurityException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import keel.core.Blob;
+import keel.core.ByteWriter;
+import keel.core.Difference;
+import keel.core.Edit;
+import keel.core.EditRange;
+import keel.core.HistoryPart;
+import keel.core.Version;
+import keel.core.document.BlobReferences;
+import keel.core.document.Document;
+import keel.peer.access.AccessControl;
+import keel.peer.access.Device;
+import keel.peer.link.AccessPolicy;
+import keel.peer.link.DeviceKey;
+import keel.replication.blob.BlobKeys;
+import keel.replication.catchup.DifferenceParts;
+import keel.replication.holding.Receipt;
+import keel.replication.transfer.Part;
+import keel.replication.version.Counters;
+import keel.replication.version.EditRanges;
+import keel.storage.DifferenceCursor;
+import keel.storage.Replica;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes all that a device lacked at its latest report or receipt. No file depends on an earlier
+ * one, so files may be lost, repeated or reordered. Blocks a worker.
+ */
+public final class ExchangeWriter {
+  /**
+   * A written file.
+   *
+   * @param knownMillis the time of the state that the recipient is assumed to hold, or 0 if it gets
+   *     everything
+   */
+  public record Result(PartStore.Layout layout, long knownMillis, int pictureCount) {}
+
+  /** Each record of history becomes one file of the importer's archive. */
+  private static final int HISTORY_RECORD_BYTES = 1 << 20;
+
+  private final LocalPeer peer;
+  private final PartStore store;
+  private final Device recipient;
+  private final Set<String> namedHashes = new HashSet<>();
+
+  public ExchangeWriter(LocalPeer peer, PartStore store, Device recipient) {
+    this.peer = peer;
+    this.store = store;
+    this.recipient = recipient;
+  }
+
+  public Result writeFile(UUID fileId, long maxPartBytes)
+      throws IOException, GeneralSecurityException {
+    DeviceReport stored = store.readReport(recipient.id());
+    DeviceReport known = findLatestReport(stored);
+    int pictureCount;
+    try (OutputStream output = store.createEnvelope(fileId)) {
+      List<String> hashes = peer.awaitTask(peer.blobs()::listHashes);
+      DeviceReport own = peer.callTask(() -> createReport(hashes));
+      peer.awaitTask(peer.replica()::flush);
+      EditRange range = EditRanges.subtract(own.version(), known.version());
+      Envelope.Writer envelope = startEnvelope(output, own, range);
+      List<EditRange> gaps = new ArrayList<>(known.gaps());
+      gaps.addAll(writeDifferences(envelope, range));
+      for (EditRange gap : gaps) {
+        writeHistory(envelope, gap);
+      }
+      // A receipt lists no pictures, so only those that the later edits name are known to be
+      // needed.
+      boolean hasBlobKeys =
+          known.millis() == 0 || (stored != null && known.millis() == stored.millis());
+      pictureCount =
+          writeBlobs(
+              envelope,
+              hashes.stream()
+                  .filter(
+                      hash ->
+                          !known.blobKeys().contains(BlobKeys.parseKey(hash))
+                              && (hasBlobKeys || namedHashes.contains(hash)))
+                  .toList());
+      envelope.finish();
+    } catch (IOException | GeneralSecurityException | RuntimeException e) {
+      store.deleteEnvelope(fileId);
+      throw e;
+    }
+    return new Result(store.computeLayout(fileId, maxPartBytes), known.millis(), pictureCount);
+  }
+
+  private DeviceReport findLatestReport(@Nullable DeviceReport stored) {
+    Receipt receipt =
+        peer.awaitTask(() -> peer.replicator().getHoldings().findReceipt(recipient.id().high()))
+            .orElse(null);
+    if (receipt != null && (stored == null || receipt.millis() > stored.millis())) {
+      return new DeviceReport(
+          receipt.millis(),
+          0,
+          peer.callTask(() -> addOldSites(receipt.counters())),
+          List.of(),
+          Set.of());
+    }
+    return stored != null ? stored : new DeviceReport(0, 0, new Counters(), List.of(), Set.of());
+  }
+
+  /**
+   * A full receipt omits the sites that changed first. Those that began before half of the listed
+   * ones are assumed to be held; the importer checks that.
+   */
+  private Counters addOldSites(Counters listed) {
+    Document document = peer.replica().getDocument();
+    LongArrayList startTimestamps = new LongArrayList();
+    listed.forEachSite(
+        (site, _) ->
+            startTimestamps.add(
+                document.getVersion().getCounter(site) > 0 ? document.getStartTimestamp(site) : 0));
+    if (listed.size() >= Receipt.MAX_SITE_COUNT) {
+      startTimestamps.sort(null);
+      long median = startTimestamps.getLong(startTimestamps.size() / 2);
+      document
+          .getVersion()
+          .forEachSite(
+              (site, counter) -> {
+                if (listed.getCounter(site) == 0 && document.getStartTimestamp(site) < median) {
+                  listed.setCounter(site, counter);
+                }
+              });
+    }
+    return listed;
+  }
+
+  private DeviceReport createReport(List<String> hashes) {
+    return new DeviceReport(
+        System.currentTimeMillis(),
+        peer.replicator().getHoldings().getCopyId(),
+        Counters.copyOf(peer.replica().getSendableVersion()),
+        peer.replica().listHistoryGaps(),
+        hashes.stream().map(BlobKeys::parseKey).collect(Collectors.toSet()));
+  }
+
+  /** The readers and the secrets are read in one task, so that no revocation comes between them. */
+  private Envelope.Writer startEnvelope(OutputStream output, DeviceReport own, EditRange range)
+      throws IOException, GeneralSecurityException {
+    record Access(
+        DeviceKey key, AccessPolicy policy, List<byte[]> readerKeys, byte[] credentials) {}
+    AccessControl control = peer.access();
+    Access access =
+        peer.callTask(
+            () ->
+                new Access(
+                    control.getDeviceKey(),
+                    control.getPolicy(),
+                    control.listReaderKeys(recipient),
+                    control.encodeCredentials()));
+    Envelope.Writer envelope =
+        new Envelope.Writer(output, access.key, access.policy, access.readerKeys);
+    ByteWriter encodedRange = new ByteWriter(256);
+    EditRanges.writeRange(encodedRange, range);
+    envelope.writeRecord(
+        RecordType.INTRODUCTION.encodeRecord(
+            access.credentials, own.encode(), encodedRange.toByteArray()));
+    return envelope;
+  }
+
+  /** Returns the ranges of the compositions, whose history must follow. */
+  private List<EditRange> writeDifferences(Envelope.Writer envelope, EditRange range)
+      throws IOException, GeneralSecurityException {
+    List<EditRange> composedRanges = new ArrayList<>();
+    DifferenceCursor cursor = peer.callTask(() -> peer.replica().readDifference(range, true, true));
+    if (cursor == null) {
+      throw new ExchangeFileException(
+          ExchangeFileException.Code.MISSING_EDITS,
+          "this peer's state is incomplete; write the file on another peer");
+    }
+    Counters reached = Counters.copyOf(range.from());
+    for (Difference difference = peer.awaitTask(cursor::readNext);
+        difference != null;
+        difference = peer.awaitTask(cursor::readNext)) {
+      writePart(envelope, RecordType.DIFFERENCE, DifferenceParts.encodePart(difference));
+      Version end = EditRanges.computeRange(difference).to();
+      if (difference instanceof Difference.Edits(List<Edit> edits)) {
+        collectHashes(edits);
+      } else {
+        // A composition can begin before the range, and a whole state names sites outside it.
+        Counters requestedEnd = new Counters();
+        end.forEachSite(
+            (site, counter) ->
+                requestedEnd.raiseCounter(site, Math.min(counter, range.to().getCounter(site))));
+        composedRanges.add(EditRanges.subtract(requestedEnd, reached));
+      }
+      end.forEachSite(reached::raiseCounter);
+    }
+    return composedRanges;
+  }
+
+  private void writeHistory(Envelope.Writer envelope, EditRange gap)
+      throws IOException, GeneralSecurityException {
+    Replica.HistoryCursor cursor = peer.callTask(() -> peer.replica().readStoredEdits(gap));
+    while (cursor != null) {
+      HistoryPart part = peer.awaitTask(() -> cursor.readPart(HISTORY_RECORD_BYTES));
+      if (part.edits().isEmpty()) {
+        return;
+      }
+      collectHashes(part.edits());
+      writePart(envelope, RecordType.HISTORY, DifferenceParts.encodeHistory(part));
+    }
+  }
+
+  private void collectHashes(List<Edit> edits) {
+    edits.forEach(edit -> namedHashes.addAll(BlobReferences.findHashes(edit)));
+  }
+
+  /** Returns the number of those that are intact. */
+  private int writeBlobs(Envelope.Writer envelope, List<String> hashes)
+      throws IOException, GeneralSecurityException {
+    int count = 0;
+    for (String hash : hashes) {
+      Blob blob = peer.awaitTask(() -> peer.blobs().readBlob(hash)).orElse(null);
+      if (blob != null) {
+        envelope.writeRecord(
+            RecordType.BLOB.encodeRecord(
+                blob.mediaType().getBytes(StandardCharsets.UTF_8), blob.bytes()));
+        count++;
+      }
+    }
+    return count;
+  }
+
+  private static void writePart(Envelope.Writer envelope, RecordType type, Part part)
+      throws IOException, GeneralSecurityException {
+    envelope.writeRecord(type.encodeRecord(part.description(), part.bytes()));
+  }
+}

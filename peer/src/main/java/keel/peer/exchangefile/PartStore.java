@@ -1,0 +1,202 @@
+package keel.peer.exchangefile;
+
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import keel.core.MalformedDataException;
+import keel.peer.access.Encodings;
+import keel.peer.link.DeviceId;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The directory {@code exchange} of a peer: written envelopes until they are downloaded, received
+ * segments until their file is complete, and the latest report of each device. All are caches.
+ * Blocks.
+ */
+public final class PartStore {
+  /** A written file, divided into parts of {@code segmentsPerPart}. */
+  public record Layout(UUID fileId, long segmentCount, long segmentsPerPart) {
+    public int getPartCount() {
+      return (int) Math.ceilDiv(segmentCount, segmentsPerPart);
+    }
+  }
+
+  public static final int MIN_PART_BYTES = Segment.SIZE;
+
+  private static final String OUTGOING_PREFIX = "outgoing-";
+  private static final String INCOMING_PREFIX = "incoming-";
+  private static final Duration OUTGOING_RETENTION = Duration.ofHours(1);
+  private static final Duration INCOMING_RETENTION = Duration.ofDays(120);
+
+  private final Path directory;
+  private final byte[] fingerprint;
+
+  public PartStore(Path dataDirectory, byte[] manualFingerprint) {
+    directory = dataDirectory.resolve("exchange");
+    fingerprint = manualFingerprint;
+  }
+
+  OutputStream createEnvelope(UUID fileId) throws IOException {
+    deleteExpiredFiles();
+    return new BufferedOutputStream(Files.newOutputStream(getEnvelopePath(fileId)));
+  }
+
+  void deleteEnvelope(UUID fileId) throws IOException {
+    Files.deleteIfExists(getEnvelopePath(fileId));
+  }
+
+  Layout computeLayout(UUID fileId, long maxPartBytes) throws IOException {
+    long count = Math.ceilDiv(Files.size(getEnvelopePath(fileId)), Segment.MAX_PAYLOAD_BYTES);
+    return new Layout(fileId, count, Math.min(count, maxPartBytes / Segment.SIZE));
+  }
+
+  /** {@code partNumber} counts from 1. */
+  public void writePart(Layout layout, int partNumber, OutputStream output) throws IOException {
+    long end = Math.min(layout.segmentCount, partNumber * layout.segmentsPerPart);
+    long first = (partNumber - 1) * layout.segmentsPerPart;
+    try (InputStream input = Files.newInputStream(getEnvelopePath(layout.fileId))) {
+      input.skipNBytes(first * Segment.MAX_PAYLOAD_BYTES);
+      for (long index = first; index < end; index++) {
+        byte[] payload = input.readNBytes(Segment.MAX_PAYLOAD_BYTES);
+        output.write(
+            new Segment(layout.fileId, index, layout.segmentCount, layout.segmentsPerPart, payload)
+                .encode(fingerprint));
+      }
+    }
+  }
+
+  /**
+   * Keeps the intact segments of {@code slice}, and returns the id of their file, or null if there
+   * is none.
+   */
+  public synchronized @Nullable UUID storeSegments(InputStream slice) throws IOException {
+    deleteExpiredFiles();
+    UUID fileId = null;
+    for (byte[] bytes = slice.readNBytes(Segment.SIZE);
+        bytes.length > 0;
+        bytes = slice.readNBytes(Segment.SIZE)) {
+      Segment segment = Segment.decode(bytes, fingerprint);
+      if (segment != null) {
+        fileId = segment.fileId();
+        Files.write(
+            Files.createDirectories(getIncomingPath(fileId))
+                .resolve(String.valueOf(segment.index())),
+            bytes);
+      }
+    }
+    return fileId;
+  }
+
+  /**
+   * Joins the segments of {@code fileId} to an envelope, which the caller deletes, or names the
+   * missing parts.
+   */
+  synchronized Path assembleEnvelope(UUID fileId) throws IOException {
+    Segment sample = null;
+    Set<Long> intactIndexes = new HashSet<>();
+    for (Path file : listFiles(getIncomingPath(fileId))) {
+      Segment segment = Segment.decode(Files.readAllBytes(file), fingerprint);
+      if (segment != null) {
+        sample = segment;
+        intactIndexes.add(segment.index());
+      }
+    }
+    if (sample == null) {
+      throw new ExchangeFileException(
+          ExchangeFileException.Code.MISSING_PARTS,
+          "no part of the file " + fileId + " has been uploaded");
+    }
+    requireAllSegments(new Layout(fileId, sample.count(), sample.countPerPart()), intactIndexes);
+    Path envelope = Files.createTempFile(directory, OUTGOING_PREFIX, "");
+    try (OutputStream output = Files.newOutputStream(envelope)) {
+      for (long index = 0; index < sample.count(); index++) {
+        byte[] bytes = Files.readAllBytes(getIncomingPath(fileId).resolve(String.valueOf(index)));
+        output.write(Objects.requireNonNull(Segment.decode(bytes, fingerprint)).payload());
+      }
+    }
+    deleteRecursively(getIncomingPath(fileId));
+    return envelope;
+  }
+
+  private static void requireAllSegments(Layout layout, Set<Long> intactIndexes)
+      throws ExchangeFileException {
+    List<String> missingParts =
+        LongStream.range(0, layout.segmentCount)
+            .filter(index -> !intactIndexes.contains(index))
+            .mapToObj(index -> String.valueOf(index / layout.segmentsPerPart + 1))
+            .distinct()
+            .toList();
+    if (!missingParts.isEmpty()) {
+      throw new ExchangeFileException(
+          ExchangeFileException.Code.MISSING_PARTS,
+          "missing or damaged: part %s of %d; the intact data is kept, so import only that"
+              .formatted(String.join(", ", missingParts), layout.getPartCount()));
+    }
+  }
+
+  void writeReport(DeviceId device, DeviceReport report) throws IOException {
+    Files.write(getReportPath(device), Encodings.appendChecksum(report.encode()));
+  }
+
+  /** Returns null if there is no intact report. */
+  @Nullable DeviceReport readReport(DeviceId device) throws IOException {
+    try {
+      return DeviceReport.decode(
+          Encodings.removeChecksum(Files.readAllBytes(getReportPath(device))));
+    } catch (NoSuchFileException | MalformedDataException e) {
+      return null;
+    }
+  }
+
+  private Path getEnvelopePath(UUID fileId) {
+    return directory.resolve(OUTGOING_PREFIX + fileId);
+  }
+
+  private Path getIncomingPath(UUID fileId) {
+    return directory.resolve(INCOMING_PREFIX + fileId);
+  }
+
+  private Path getReportPath(DeviceId device) {
+    return directory.resolve("report-" + device);
+  }
+
+  private synchronized void deleteExpiredFiles() throws IOException {
+    for (Path file : listFiles(Files.createDirectories(directory))) {
+      String name = file.getFileName().toString();
+      Duration age = Duration.ofMillis(System.currentTimeMillis() - file.toFile().lastModified());
+      if (name.startsWith(OUTGOING_PREFIX)
+          ? age.compareTo(OUTGOING_RETENTION) > 0
+          : name.startsWith(INCOMING_PREFIX) && age.compareTo(INCOMING_RETENTION) > 0) {
+        deleteRecursively(file);
+      }
+    }
+  }
+
+  private static void deleteRecursively(Path path) throws IOException {
+    for (Path file : listFiles(path)) {
+      Files.delete(file);
+    }
+    Files.deleteIfExists(path);
+  }
+
+  private static List<Path> listFiles(Path parent) throws IOException {
+    if (!Files.isDirectory(parent)) {
+      return List.of();
+    }
+    try (Stream<Path> files = Files.list(parent)) {
+      return files.toList();
+    }
+  }
+}
