@@ -1626,11 +1626,16 @@ components:
         timeMillis: { type: integer }
         nodeCount: { type: integer }
         changes: { type: array, items: { $ref: "#/components/schemas/NamedChange" } }
+    PreviewBase:
+      description: As `base` in `POST /edits`, read before the preview. If an affected node has changed since, the reply is 409 `stale_base`.
+      type: object
+      properties: { version: { type: string } }
     RevertScope:
       type: object
       properties:
         author: { type: string }
         node: { type: string, description: Reverts only the changes in this subtree }
+        base: { $ref: "#/components/schemas/PreviewBase" }
     RevertSelection:
       allOf: [{ $ref: "#/components/schemas/RevertScope" }]
       type: object
@@ -1658,6 +1663,7 @@ components:
         node: { type: [string, "null"] }
         matchCase: { type: boolean, default: true }
         wholeWord: { type: boolean, default: false }
+        base: { $ref: "#/components/schemas/PreviewBase" }
         matchDigest:
           description: That of a preview. If the occurrences have changed since, the reply is 409 `stale_preview`.
           type: [string, "null"]

@@ -39,6 +39,10 @@ The outline's own undo stacks are gone: they made the toolbar's Undo skip a move
 - A reset during a dialog stops the version there, so the move merges as an offline one would.
 - History sends its base to `POST /nodes/{id}/revert`. An unseen move becomes a conflict. An unseen change of a selected value refuses the request, because
   the plan is a difference from the present text, and so would erase that change.
-- Bulk edits send no version, as nothing would read it. A replacement names its preview's digest, and a revert names its edits and skips all later work.
+- A bulk edit begins when its preview is requested. We had argued that it needs no version, as a replacement names its preview's digest. That digest has only nodes and counts,
+  so 50 became 55 after a colleague had changed "Torque 50 Nm" to "Pressure 50 bar". The peer now refuses the request if the state has an unseen entry for an affected node (`PreviewBase`).
+  Skipping only that node was rejected on paper: the notice's count would be wrong, and one value of a set would stay old.
+- That check covers a paragraph's whole text family, so a colleague who keeps typing there delays the bulk edit. It misses a change that only removes entries, such as the undo of a first relabel.
+  An edit that arrives while a revert is being planned is left to the rules of undo; a replacement compares each text again.
 - The version can be ahead of the outline by its refresh interval. A move checks the row's parent for that reason.
 - Each request of the shell names every site of the manual.

@@ -54,7 +54,7 @@ const TYPE_NAMES = new Map([
 ]);
 
 const ERROR_MESSAGES = new Map([
-  ["stale_base", "Nothing was restored: someone has just changed this item. Check its history."],
+  ["stale_base", "Nothing was changed: someone has just edited the same item. Check it again."],
   ["stale_preview", "Nothing was replaced: the occurrences have changed. Check the new preview."],
   ["cycle", "A section cannot be moved into itself."],
   ["not_live", "Someone has deleted this section. Restore it first."],

@@ -158,16 +158,25 @@ export class Workspace {
   }
 
   /** Saves a replacement or a revert, and offers its undo in a notice with `message`. */
-  async submitBulkEdit(path: string, fields: object, message: string): Promise<void> {
-    const body = { ...fields, author: this.account.name.value };
+  async submitBulkEdit(
+    base: CommandBase,
+    path: string,
+    fields: object,
+    message: string,
+  ): Promise<void> {
+    const version = this.readBaseVersion(base);
+    const author = this.account.name.value;
     const headers = { "idempotency-key": createRandomKey() };
-    const { edit, skipped = [] } = await this.trackSave(() =>
-      this.api.requestJson<EditReply>("POST", path, { body, headers }).catch((error: unknown) => {
-        // The history may be lost, so a retry could leave the tab unsaved indefinitely.
-        const lacksHistory = error instanceof ApiError && error.code === "history_unavailable";
-        throw lacksHistory ? new ApiError(409, error.code, error.message) : error;
-      }),
-    );
+    const { edit, skipped = [] } = await this.trackSave(async () => {
+      const body = { ...fields, author, base: { version: await version } };
+      return this.api
+        .requestJson<EditReply>("POST", path, { body, headers })
+        .catch((error: unknown) => {
+          // The history may be lost, so a retry could leave the tab unsaved indefinitely.
+          const lacksHistory = error instanceof ApiError && error.code === "history_unavailable";
+          throw lacksHistory ? new ApiError(409, error.code, error.message) : error;
+        });
+    });
     this.recordEdit(edit);
     const caveat =
       skipped.length > 0 ? ` Later work was kept in ${formatCount(skipped.length, "item")}.` : "";
@@ -176,7 +185,8 @@ export class Workspace {
       message: message + caveat,
       action: {
         label: "Undo",
-        run: () => this.submitBulkEdit(`/edits/${edit}/revert`, {}, "Undone."),
+        run: () =>
+          this.submitBulkEdit(this.bases.beginCommand(), `/edits/${edit}/revert`, {}, "Undone."),
       },
     });
   }

@@ -275,3 +275,47 @@ test("a move from History conflicts with a later move", async ({ manual }) => {
   await revertBeforeEdit(manual, "Move it back here", move);
   await expectConflicts(manual, ["concurrent_move"]);
 });
+
+/** Clicks the button `name` of a preview after `label` has arrived, and expects a refusal. */
+async function submitStalePreview(manual: OpenManual, name: string, label: string) {
+  const { page, peer, getId, editRemotely } = manual;
+  const node = getId("Injectors");
+  const button = page.getByRole("button", { name });
+  await expect(button).toBeEnabled();
+  await editRemotely({ op: "relabel", node, label });
+  const nextPreview = page.waitForResponse("**/preview");
+  await button.click();
+  await expect(page.getByTestId("notices")).toContainText("Nothing was changed");
+  expect((await peer.api.getNode(node)).label).toBe(label);
+  await nextPreview;
+}
+
+test("a replacement changes no text that its preview did not show", async ({ manual }) => {
+  const node = manual.getId("Injectors");
+  await manual.editRemotely({ op: "relabel", node, label: "Torque 50 Nm" });
+  const panel = await openPanel(manual.page, "Replace");
+  await panel.getByLabel("Replace with").fill("55");
+  await panel.getByLabel("Find").fill("50");
+  await submitStalePreview(manual, "Replace all", "Pressure 50 bar");
+
+  await expect(panel).toContainText("Pressure");
+  await manual.editRemotely({ op: "relabel", node: manual.getId("Coolers"), label: "Fans" });
+  await panel.getByRole("button", { name: "Replace all" }).click();
+  await expect
+    .poll(async () => (await manual.peer.api.getNode(node)).label)
+    .toBe("Pressure 55 bar");
+});
+
+test("a revert changes no item that was edited after its preview", async ({ manual }) => {
+  await manual.editRemotely({
+    op: "move",
+    node: manual.getId("Injectors"),
+    parent: manual.getId("Hull"),
+  });
+  const panel = await openPanel(manual.page, "Edits");
+  await panel.getByRole("button", { name: "Revert…" }).first().click();
+  await submitStalePreview(manual, "Revert 1 edit", "Hull injectors");
+  expect((await manual.peer.api.getNode(manual.getId("Injectors"))).parent).toBe(
+    manual.getId("Hull"),
+  );
+});

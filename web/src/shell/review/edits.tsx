@@ -1,6 +1,7 @@
 import { useState } from "preact/hooks";
 import type { EditPage, EditSelection, ListedEdit, RevertPreview } from "../../api/review-types";
 import type { NodeSummary } from "../../api/types";
+import type { CommandBase } from "../command-base";
 import { useQuery } from "../use-query";
 import { formatAuthor, formatCount, formatOrigin, formatTime } from "../wording";
 import type { Workspace } from "../workspace";
@@ -16,19 +17,26 @@ function RevertView(props: {
   const { workspace, selection, onClose } = props;
   const result = useQuery(
     workspace,
-    () => workspace.api.requestJson<RevertPreview>("POST", "/reverts/preview", { body: selection }),
+    async () => ({
+      base: workspace.bases.beginCommand(),
+      preview: await workspace.api.requestJson<RevertPreview>("POST", "/reverts/preview", {
+        body: selection,
+      }),
+    }),
     [selection],
     false,
   );
-  const preview = result.value;
+  const { preview, base } = result.value ?? {};
   /** Names the previewed edits, as the filter may select further ones by now. */
-  const revertEdits = ({ edits }: RevertPreview) => {
-    onClose();
-    return workspace.submitBulkEdit(
+  const revertEdits = async (base: CommandBase, { edits }: RevertPreview) => {
+    await workspace.submitBulkEdit(
+      base,
       "/reverts",
       { edits, node: selection.node },
       `Reverted ${formatCount(edits.length, "edit")}.`,
     );
+    workspace.feedback.closeActionError();
+    onClose();
   };
   return (
     <>
@@ -36,8 +44,8 @@ function RevertView(props: {
         <button class="button" onClick={onClose}>
           Back
         </button>
-        {!!preview?.nodeCount && (
-          <ActionButton workspace={workspace} isPrimary action={() => revertEdits(preview)}>
+        {base && !!preview?.nodeCount && (
+          <ActionButton workspace={workspace} isPrimary action={() => revertEdits(base, preview)}>
             Revert {formatCount(preview.edits.length, "edit")}
           </ActionButton>
         )}

@@ -1,6 +1,7 @@
 import { useEffect, useRef, useState } from "preact/hooks";
 import type { ReplacementPreview } from "../../api/review-types";
 import type { NodeId, NodeSummary } from "../../api/types";
+import type { CommandBase } from "../command-base";
 import { useQuery } from "../use-query";
 import { formatCount } from "../wording";
 import type { Workspace } from "../workspace";
@@ -43,6 +44,7 @@ export function FindAndReplace({ workspace }: { workspace: Workspace }) {
     workspace,
     async () => ({
       body,
+      base: workspace.bases.beginCommand(),
       preview: body.find
         ? await workspace.api.requestJson<ReplacementPreview>("POST", "/replacements/preview", {
             body,
@@ -53,7 +55,7 @@ export function FindAndReplace({ workspace }: { workspace: Workspace }) {
     [body],
     false,
   );
-  const preview = result.value?.preview;
+  const { preview, base } = result.value ?? {};
   const derivedNodes = (result.value?.derivedNodes ?? []).filter(
     (id) => !preview?.changes.some(({ node }) => node === id),
   );
@@ -70,8 +72,9 @@ export function FindAndReplace({ workspace }: { workspace: Workspace }) {
       {label}
     </label>
   );
-  const replaceAll = async ({ matchCount, matchDigest }: ReplacementPreview) => {
+  const replaceAll = async (base: CommandBase, { matchCount, matchDigest }: ReplacementPreview) => {
     await workspace.submitBulkEdit(
+      base,
       "/replacements",
       { ...body, matchDigest },
       `Replaced ${formatCount(matchCount, "occurrence")} of “${body.find}”.`,
@@ -107,7 +110,7 @@ export function FindAndReplace({ workspace }: { workspace: Workspace }) {
           No title or text here has “{result.value?.body.find}”.
         </EmptyState>
       )}
-      {!!preview?.matchCount && (
+      {base && !!preview?.matchCount && (
         <>
           <div class="summary-row">
             <strong role="status">
@@ -118,7 +121,7 @@ export function FindAndReplace({ workspace }: { workspace: Workspace }) {
               workspace={workspace}
               isPrimary
               isDisabled={!isCurrent}
-              action={() => replaceAll(preview)}
+              action={() => replaceAll(base, preview)}
             >
               Replace all
             </ActionButton>

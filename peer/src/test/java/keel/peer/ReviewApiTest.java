@@ -11,6 +11,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Replacements, reverts and the lists of edits, changes and conflicts, on two peers. */
 class ReviewApiTest {
@@ -52,6 +54,30 @@ class ReviewApiTest {
     assertThat(second.sendPost(path, "").getJson()).isEqualTo(revert);
     first.waitUntilIdentical(second);
     assertThat(first.getExport("manual")).isEqualTo(original.replace("Old pumps", "Blowers"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/replacements", "/reverts"})
+  void bulkEditIsRefusedOnlyForAnUnseenChangeOfItsNodes(String path) throws Exception {
+    String paragraph = "{'type':'para','text':'Check the pump'}";
+    List<String> ids =
+        first.insertNode(
+            "root", "{'type':'chapter','children':%s}".formatted(List.of(paragraph, paragraph)));
+    String typing = "{'op':'text','node':'%s','offset':%d,'insert':'%s'}";
+    submitEdit(first, "Ben", typing.formatted(ids.get(1), 0, "Drain it. "), "");
+    String request =
+        path.equals("/reverts")
+            ? "{'by':'Ben','base':{'version':'%s'}}"
+            : "{'find':'Drain','replace':'Vent','base':{'version':'%s'}}";
+    String version = first.sendGet("/version").getJson().get("baseVersion").asText();
+    first.applyEdit(typing, ids.get(2), 0, "Stop. ");
+    String laterEdit = first.applyEdit(typing, ids.get(1), 24, " now").get("edit").asText();
+
+    first.sendPost(path, request.replace("%s", version)).assertError(409, "stale_base", ids.get(1));
+    first.sendPost(path, request.replace("%s", version + ",+" + laterEdit)).getJson();
+    assertThat(first.getNode(ids.get(1)).get("text").asText())
+        .endsWith("Check the pump now")
+        .doesNotContain("Drain");
   }
 
   @Test

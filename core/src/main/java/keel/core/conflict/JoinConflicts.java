@@ -174,11 +174,13 @@ final class JoinConflicts {
 
   /** A deleter who saw {@code end} in effect has copied it, or has named the part as joined. */
   private boolean hasMissedBoundary(Entry.DeleteMarker marker, Node member, Entry.Boundary end) {
+    boolean countsOtherBoundaries = nodes.getRules().compareTo(MergeRules.FORMAT_4) < 0;
     return !end.isPermanent()
         && resolver.listMembers(host).getLast().id == member.id
         && marker.namesNode(member.id)
         && !marker.namesNode(end.member())
         && nodes.getTextFamily(member).<Entry.Boundary>getList(EntryKind.TEXT_BOUNDARY).stream()
+            .filter(copy -> copy.member() == end.member() || countsOtherBoundaries)
             .noneMatch(copy -> copy.owner() == marker.id());
   }
 

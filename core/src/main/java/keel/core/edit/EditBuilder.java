@@ -482,7 +482,8 @@ public final class EditBuilder {
     switch (inverse) {
       case Inverse.DeleteNode _ -> reportUndo(node, deletes.revertInsert(node));
       case Inverse.RevertDelete delete ->
-          moves.restoreInHost(node, () -> reportUndo(node, deletes.revertDelete(node, delete)));
+          moves.restoreInHost(
+              node, delete.timestamp(), () -> reportUndo(node, deletes.revertDelete(node, delete)));
       case Inverse.RepeatDelete delete -> reportUndo(node, deletes.repeatDelete(node, delete));
       case Inverse.RepeatMove move ->
           reportUndo(

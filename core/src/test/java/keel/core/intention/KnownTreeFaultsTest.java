@@ -247,8 +247,7 @@ class KnownTreeFaultsTest {
         21076808,
         21079760,
         30002640,
-        60021831,
-        60024293);
+        60021831);
   }
 
   @Test
@@ -276,8 +275,8 @@ class KnownTreeFaultsTest {
       value = "concurrent edits have changed the entries of the undone edit",
       withExceptions = AssertionError.class)
   void redoAndItsUndoRestoreTheirStates() {
-    checkSeeds(WorkloadType.NESTING, 20025420, 21071997, 30029007);
-    checkSeeds(WorkloadType.STRUCTURE, 21016881, 21076228);
+    checkSeeds(WorkloadType.NESTING, 21071997);
+    checkSeeds(WorkloadType.STRUCTURE, 21076228);
   }
 
   @Test

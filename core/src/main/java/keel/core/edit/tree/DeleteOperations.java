@@ -95,7 +95,9 @@ public final class DeleteOperations {
 
   /** Returns false, and keeps the subtree, if others have added to it since the undo. */
   public boolean repeatDelete(Node node, Inverse.RepeatDelete delete) {
-    if (node.isUndonePart() || !canHideAgain(node, delete.prior())) {
+    if (node.isUndonePart()
+        || wasRestoredSince(node, delete.marker())
+        || !canHideAgain(node, delete.prior())) {
       return false;
     }
     if (delete.prior().state() == NodeState.DELETED && hasChanged(node, delete.prior())) {
@@ -108,6 +110,22 @@ public final class DeleteOperations {
       deleteUnlessHidden(node, delete.prior());
     }
     return true;
+  }
+
+  /**
+   * Returns whether {@code marker} deleted only the survivors in {@code node}, which is now live.
+   */
+  private static boolean wasRestoredSince(Node node, Entry.DeleteMarker marker) {
+    List<Entry> seenOverrides =
+        Arrays.stream(node.getEffectiveEntries())
+            .filter(entry -> entry.kind() == EntryKind.TARGET || entry.kind() == EntryKind.UNDO)
+            .filter(entry -> marker.covers(entry.id()))
+            .toList();
+    return node.state == NodeState.LIVE
+        && node.<Entry.DeleteMarker>getEffectiveList(EntryKind.DELETE).stream()
+            .filter(earlier -> !earlier.isWeak() && marker.covers(earlier.id()))
+            .anyMatch(
+                earlier -> seenOverrides.stream().allMatch(entry -> earlier.covers(entry.id())));
   }
 
   /** Deletes what {@code marker} had deleted before this edit moved {@code node}. */

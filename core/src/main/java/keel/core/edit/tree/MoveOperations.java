@@ -135,10 +135,10 @@ public final class MoveOperations {
    * Runs {@code restoration}. If the parent of {@code node} was joined while that was deleted, it
    * then goes to the host, as its siblings did.
    */
-  public void restoreInHost(Node node, Runnable restoration) {
+  public void restoreInHost(Node node, long deleteTimestamp, Runnable restoration) {
     Node parent = node.state == NodeState.DELETED ? nodes.getParent(node) : null;
     Node host =
-        parent == null || !Joins.isJoined(nodes, parent) || Joins.isJoined(nodes, node)
+        parent == null || !isJoinedSince(parent, deleteTimestamp) || Joins.isJoined(nodes, node)
             ? null
             : nodes.findVisibleNode(Joins.findHost(nodes, parent));
     if (parent == null || host == null) {
@@ -215,19 +215,7 @@ public final class MoveOperations {
     crossings.recordSeparation(node);
     entries.insertTarget(node, family, key, text.listMembers());
     tree.resolve();
-    for (NodeText.Segment segment : text.listJoinedSegments()) {
-      if (edit.getSeenTree().hasUnseenJoin(segment.member())) {
-        continue;
-      }
-      // A new marker survives the concurrent separation that removes the earlier one.
-      Entry.JoinMarker earlier = Joins.findCarriedMarker(segment.member());
-      if (earlier != null) {
-        edit.removeEntry(segment.member().id, earlier.id());
-      }
-      edit.insertEntry(
-          segment.member().id,
-          Entry.JoinMarker.createCarried(edit.createId(), node.placement.id()));
-    }
+    markCarriedMembers(text, node.placement.id());
     keeps.keepText(oldSuccessor, node.placement.id());
     Joins.listOverriddenTails(nodes, node)
         .forEach(tail -> keeps.keepText(tail, node.placement.id()));
@@ -239,6 +227,22 @@ public final class MoveOperations {
     edit.inverses.add(
         new Inverse.RevertMove(
             node.id, key, previous, prior, join == null ? PackedIds.NONE : join.family()));
+  }
+
+  /** Records that the placement {@code placementId}, or its undo, moves the joined members too. */
+  private void markCarriedMembers(NodeText text, long placementId) {
+    for (NodeText.Segment segment : text.listJoinedSegments()) {
+      if (edit.getSeenTree().hasUnseenJoin(segment.member())) {
+        continue;
+      }
+      // A new marker survives the concurrent separation that removes the earlier one.
+      Entry.JoinMarker earlier = Joins.findCarriedMarker(segment.member());
+      if (earlier != null) {
+        edit.removeEntry(segment.member().id, earlier.id());
+      }
+      edit.insertEntry(
+          segment.member().id, Entry.JoinMarker.createCarried(edit.createId(), placementId));
+    }
   }
 
   /**
@@ -434,6 +438,7 @@ public final class MoveOperations {
     tree.resolve();
     if (isMoved) {
       crossings.recordUndoneMove(holder, target);
+      moved.forEach(node -> markCarriedMembers(NodeText.of(nodes, node), target.id()));
     }
     for (int index = 0; index < moved.size(); index++) {
       Node node = moved.get(index);

@@ -5,9 +5,13 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import keel.core.Hashes;
 import keel.core.Id;
+import keel.core.NodePlanner;
 import keel.core.NodeView;
 import keel.core.Operation;
 import keel.core.document.DocumentSnapshot;
@@ -18,6 +22,7 @@ import keel.formats.json.JsonReader;
 import keel.formats.replacement.PrintedReplacement;
 import keel.peer.api.context.ApiContext;
 import keel.peer.api.context.RequestIds;
+import keel.peer.api.edit.BaseJson;
 import keel.peer.api.edit.EditRequest;
 import keel.peer.api.edit.EditSubmissionResource;
 import keel.peer.api.editor.ChangeJson;
@@ -25,6 +30,7 @@ import keel.peer.api.editor.Locator;
 import keel.peer.api.presentation.PresentationQueries;
 import keel.peer.http.Exchange;
 import keel.peer.http.HttpException;
+import keel.storage.StoredHistory;
 import org.jspecify.annotations.Nullable;
 
 /** Replaces a text in the visible nodes of a subtree, and previews that. */
@@ -36,11 +42,16 @@ final class ReplacementResource {
   private static final char OBJECT_CHARACTER = '\ufffc';
 
   private record Request(
-      String author, Id root, Replacement replacement, @Nullable String matchDigest) {}
+      String author,
+      Id root,
+      Replacement replacement,
+      @Nullable String matchDigest,
+      Operation.@Nullable Base base) {}
 
   /** The nodes with a match. */
   private static final class Matches {
     final List<Id> nodes = new ArrayList<>();
+    final Map<Id, Integer> contentHashes = new HashMap<>();
     int matchCount;
     private long digest;
 
@@ -54,6 +65,7 @@ final class ReplacementResource {
       int count = node.state().isVisible() ? replacement.countMatches(node) : 0;
       if (count > 0 || (node.state().isVisible() && replacement.followsLabel(node))) {
         nodes.add(node.id());
+        contentHashes.put(node.id(), hashContent(node));
         matchCount += count;
         digest += Hashes.combine(Hashes.combine(node.id().site(), node.id().counter()), count);
       }
@@ -72,10 +84,9 @@ final class ReplacementResource {
   /** {@code POST /replacements}. The edit searches each node again, as it may change meanwhile. */
   void replaceText(Exchange exchange) throws IOException {
     Request request = parseRequest(exchange);
-    DocumentSnapshot snapshot = context.replica().getDocument().createSnapshot();
+    StoredHistory history = StoredHistory.open(context.replica());
     new EditSubmissionResource(context)
-        .submitPlannedEdit(
-            exchange, request.author, false, () -> planOperations(request, snapshot));
+        .submitPlannedEdit(exchange, request.author, false, () -> planOperations(request, history));
   }
 
   /** {@code POST /replacements/preview}. */
@@ -101,7 +112,8 @@ final class ReplacementResource {
         });
   }
 
-  private List<Operation> planOperations(Request request, DocumentSnapshot snapshot) {
+  private List<Operation> planOperations(Request request, StoredHistory history) {
+    DocumentSnapshot snapshot = history.snapshot();
     Replacement replacement = request.replacement;
     PrintedReplacement printed =
         new PrintedReplacement(queries.createPresenter(snapshot), replacement);
@@ -127,7 +139,21 @@ final class ReplacementResource {
           "%d occurrences exceed the limit of %d in one edit; replace them one subtree at a time"
               .formatted(matches.matchCount, maxCount));
     }
-    return matches.nodes.stream().<Operation>map(id -> new Operation.Replace(id, printed)).toList();
+    PreviewBase.checkNodesAreSeen(request.base, history, matches.nodes.stream());
+    NodePlanner planner =
+        node -> {
+          // An edit can also arrive between the snapshot and the replacement.
+          if (request.base != null
+              && !Objects.equals(matches.contentHashes.get(node.id()), hashContent(node))) {
+            throw PreviewBase.createStaleError(node.id());
+          }
+          return printed.planOperations(node);
+        };
+    return matches.nodes.stream().<Operation>map(id -> new Operation.Replace(id, planner)).toList();
+  }
+
+  private static int hashContent(NodeView node) {
+    return Objects.hash(node.label(), node.text());
   }
 
   private static Matches findMatches(
@@ -155,6 +181,7 @@ final class ReplacementResource {
       Id root = context.replica().getDocument().getRootId();
       String find = null;
       String matchDigest = null;
+      Operation.Base base = null;
       String replace = null;
       boolean matchesCase = true;
       boolean isWholeWord = false;
@@ -166,11 +193,12 @@ final class ReplacementResource {
           case "find" -> find = readText(reader, 1);
           case "replace" -> replace = readText(reader, 0);
           case "matchDigest" -> matchDigest = reader.readNullableString();
+          case "base" -> base = BaseJson.readBase(reader);
           case "matchCase" -> matchesCase = reader.readBoolean();
           case "wholeWord" -> isWholeWord = reader.readBoolean();
           default ->
               throw reader.createUnknownFieldError(
-                  "find, replace, node, matchCase, wholeWord, matchDigest, author");
+                  "find, replace, node, matchCase, wholeWord, matchDigest, base, author");
         }
       }
       Replacement replacement =
@@ -180,7 +208,7 @@ final class ReplacementResource {
               matchesCase,
               isWholeWord);
       reader.expectEnd();
-      return new Request(author, root, replacement, matchDigest);
+      return new Request(author, root, replacement, matchDigest, base);
     }
   }
 

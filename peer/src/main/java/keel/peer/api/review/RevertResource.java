@@ -11,16 +11,19 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import keel.core.Edit;
 import keel.core.Id;
 import keel.core.Operation;
 import keel.core.document.Document;
 import keel.core.document.DocumentSnapshot;
 import keel.core.document.PendingEdit;
+import keel.core.history.EditSubjects;
 import keel.formats.json.JsonReader;
 import keel.formats.jsonl.NodeJson;
 import keel.peer.api.context.ApiContext;
 import keel.peer.api.context.RequestIds;
+import keel.peer.api.edit.BaseJson;
 import keel.peer.api.edit.EditRequest;
 import keel.peer.api.edit.EditSubmissionResource;
 import keel.peer.api.editor.ChangeJson;
@@ -37,7 +40,8 @@ final class RevertResource {
   private static final int PREVIEWED_NODE_COUNT = 100;
 
   /** {@code filter} selects the edits if {@code edits} is null, and always limits the subtree. */
-  private record Request(String author, @Nullable List<Id> edits, EditFilter filter) {}
+  private record Request(
+      String author, @Nullable List<Id> edits, EditFilter filter, Operation.@Nullable Base base) {}
 
   private final ApiContext context;
   private final PresentationQueries queries;
@@ -61,10 +65,11 @@ final class RevertResource {
                 throw StoredHistory.createUnavailable(
                     "edits that the filter may select (a preview lists the stored ones, which can be reverted by id)");
               }
-              List<Operation> revert =
-                  history
-                      .planRevert(findEdits(request, history), request.filter.root())
-                      .operations();
+              StoredHistory.RevertPlan plan =
+                  history.planRevert(findEdits(request, history), request.filter.root());
+              PreviewBase.checkNodesAreSeen(
+                  request.base, history, streamSubjects(plan, request, history.snapshot()));
+              List<Operation> revert = plan.operations();
               if (revert.isEmpty()) {
                 Objects.requireNonNullElse(request.edits, List.<Id>of())
                     .forEach(history.snapshot().getReleases()::checkRevertible);
@@ -73,6 +78,15 @@ final class RevertResource {
               }
               return revert;
             });
+  }
+
+  private static Stream<Id> streamSubjects(
+      StoredHistory.RevertPlan plan, Request request, DocumentSnapshot snapshot) {
+    EditSubjects subjects = snapshot.createEditSubjects();
+    return plan.edits().stream()
+        .flatMap(edit -> subjects.listSubjects(edit).stream())
+        .distinct()
+        .filter(snapshot.createSubtreeFilter(request.filter.root()));
   }
 
   /** {@code POST /reverts/preview} applies the revert to a copy of the manual. */
@@ -150,6 +164,7 @@ final class RevertResource {
     boolean isSingle = !exchange.getPathParameter().isEmpty();
     List<Id> edits = isSingle ? List.of(RequestIds.parseEditId(exchange.getPathParameter())) : null;
     String author = "";
+    Operation.Base base = null;
     Id root = context.replica().getDocument().getRootId();
     Map<String, String> criteria = new HashMap<>();
     try (JsonReader reader = new JsonReader(exchange.openBody(), 2L * MAX_EDIT_COUNT)) {
@@ -158,6 +173,8 @@ final class RevertResource {
         for (String name = reader.nextField(); name != null; name = reader.nextField()) {
           if (name.equals("author")) {
             author = EditRequest.readAuthor(reader);
+          } else if (name.equals("base")) {
+            base = BaseJson.readBase(reader);
           } else if (name.equals("node")) {
             root = RequestIds.parseNodeId(reader.readString(), root);
           } else if (!isSingle && name.equals("edits")) {
@@ -166,7 +183,7 @@ final class RevertResource {
             criteria.put(name, reader.readString());
           } else {
             throw reader.createUnknownFieldError(
-                isSingle ? "author, node" : "author, node, edits, by, since, until");
+                isSingle ? "author, node, base" : "author, node, base, edits, by, since, until");
           }
         }
         reader.expectEnd();
@@ -181,7 +198,8 @@ final class RevertResource {
     return new Request(
         author,
         edits,
-        EditFilter.parse(criteria.get("by"), criteria.get("since"), criteria.get("until"), root));
+        EditFilter.parse(criteria.get("by"), criteria.get("since"), criteria.get("until"), root),
+        base);
   }
 
   private static List<Id> readEditIds(JsonReader reader) throws IOException {

@@ -1,0 +1,25 @@
+# 50,000 histories of each tree workload
+
+The first seed, 200,000,000, was chosen beforehand. No rule of the checker changed.
+
+## Violations before the fixes
+
+At `cb34a25e`, `structure` had none with either clock. `nesting` had the same five with each clock, all a changed order with no conflict:
+200027282, 200031265, 200031545, 200037117 and 200038666. They belong to the [order detector](order-detector.md). No history lost, revived, doubled or fused a word.
+
+## Fixed causes in older seeds
+
+`UndoSeedsTest` has these seeds.
+
+| Seed | Cause | Fix |
+| --- | --- | --- |
+| `structure` 21016881 | A concurrent insert revived an undone split of joined text, and the part outlived its deleted host. The deleter's copy of *another* boundary counted as having seen that split. | Only a copy of that boundary counts, so it is a `concurrent_join`. Releases of formats 2 and 3 keep the former rule. |
+| `nesting` 20025420 | The deletion of a retained section was undone, and redone after the section had been restored. It then removed content that it had never covered. | That redo is skipped. |
+| `nesting` 30029007 | A child's deletion was undone in a parent that only this child had retained. The undo took the parent's join for a later one, and moved the child to the host. | Only a join after the deletion moves the child. |
+| `nesting` 60024293 | The undo of a join put its text beside the moved host, while the move was undone. It had removed the marker of that move. | The undo of a move marks its joined members, as a move does, so it is a `concurrent_join`. |
+
+## Wrong guesses
+
+- The redo's `PriorState` seemed to tell a retained section from a live one. It is captured before the undo, and so says "deleted" for both.
+- The next version asked whether a seen move had *superseded* the earlier deletion. A concurrent move overrides one without superseding it, so an ordinary redo was skipped
+  (`structure` 200038149). It now asks whether the earlier deletion covered each move and undo that the redone one had seen.
