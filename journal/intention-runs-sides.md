@@ -20,6 +20,6 @@ Minimizing a failure took minutes, as it omitted one step in each run. It now om
 | History | Cause | State |
 | --- | --- | --- |
 | `sentences` 40012212, offline | A concurrent edit removed the space at a side's bound, so its range covered the next word. | Fixed: the merge extends the side over that word. |
-| `hot_paragraph` 200004133 | An author's stale splice hides their earlier text, and a colleague stores a copy of that side. After both have stored further merges, neither copy is left. Which rule removes the last copy is not diagnosed. | **Open: a side is lost with no notice.** Its text is in the history. |
+| `hot_paragraph` 200004133 | An author's stale splice hides their earlier text, and a colleague stores a copy of that side. Each then removes the copy that the other keeps. | Fixed: [rewritten sides](bugs/rewritten-side-is-lost.md). |
 | `hot_paragraph` 90000529 | A word that is retyped key by key at a range's end leaves the range, though it lies before characters of a side. After two more choices a side has one word twice. | The conflict lists that side before it is chosen. |
 | `traced_characters` 20002265, 16036065 | Competing splits make a merge copy a word across a break. A choice or a stale splice then restores the original too. | Both copies lie in a listed conflict. |

@@ -285,6 +285,13 @@ abstract class EntryDecoder {
     int code = readInt(Integer.MAX_VALUE);
     boolean isReopened = code == EntryEncoder.REOPENED_SIDES;
     code = isReopened ? readInt(Integer.MAX_VALUE) : code;
+    int generation = 0;
+    if (code == EntryEncoder.REOPENED_SIDES) {
+      generation = readInt(Integer.MAX_VALUE);
+      code = readInt(Integer.MAX_VALUE);
+      isReopened = code == EntryEncoder.REOPENED_SIDES;
+      code = isReopened ? readInt(Integer.MAX_VALUE) : code;
+    }
     boolean hasBases = code == EntryEncoder.SIDES_WITH_BASES;
     code = hasBases ? readInt(Integer.MAX_VALUE) : code;
     if (code / 2 == 0) {
@@ -295,7 +302,7 @@ abstract class EntryDecoder {
       sides.add(readHiddenSide().withBaseDelta(hasBases ? readLong() : 0));
     }
     return new Entry.TextSides(
-        id, winner, lower, upperFamily, upper, code % 2 != 0, sides, isReopened);
+        id, winner, lower, upperFamily, upper, code % 2 != 0, sides, isReopened, generation);
   }
 
   private HiddenSide readHiddenSide() {

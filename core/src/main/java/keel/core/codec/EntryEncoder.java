@@ -20,7 +20,10 @@ abstract class EntryEncoder {
   /** Precedes the count of an entry's sides, which is never 0, if each has a {@code baseDelta}. */
   static final int SIDES_WITH_BASES = 0;
 
-  /** Precedes both, if the entry {@code isReopened}. */
+  /**
+   * Precedes both, if the entry {@code isReopened}. Twice, before that, it precedes a {@code
+   * generation} above 0.
+   */
   static final int REOPENED_SIDES = 1;
 
   /** The bits of an entry's tag that hold bits 0 to 4 of its kind's ordinal. */
@@ -337,6 +340,11 @@ abstract class EntryEncoder {
     writeKey(entry.lower());
     writeId(entry.upperFamily());
     writeKey(entry.upper());
+    if (entry.generation() > 0) {
+      writeNumber(REOPENED_SIDES);
+      writeNumber(REOPENED_SIDES);
+      writeNumber(entry.generation());
+    }
     if (entry.isReopened()) {
       writeNumber(REOPENED_SIDES);
     }

@@ -308,6 +308,11 @@ final class NodeTranscoder {
     otherKeys.copyKey(id, 0, id);
     long code = fields.copyVarint(otherNumbers);
     code = code == EntryEncoder.REOPENED_SIDES ? fields.copyVarint(otherNumbers) : code;
+    if (code == EntryEncoder.REOPENED_SIDES) {
+      fields.copyVarint(otherNumbers); // The generation.
+      code = fields.copyVarint(otherNumbers);
+      code = code == EntryEncoder.REOPENED_SIDES ? fields.copyVarint(otherNumbers) : code;
+    }
     boolean hasBases = code == EntryEncoder.SIDES_WITH_BASES;
     code = hasBases ? fields.copyVarint(otherNumbers) : code;
     for (long count = code / 2; count > 0; count--) {

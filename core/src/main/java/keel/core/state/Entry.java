@@ -591,6 +591,7 @@ public sealed interface Entry {
    * @param upperFamily the text family of {@code upper}; another one if the range spans a join
    * @param isClosed whether someone has resolved the conflict
    * @param isReopened whether an undo has opened these sides again
+   * @param generation above that of each entry that this one rewrites, or 0 for none
    */
   record TextSides(
       long id,
@@ -600,7 +601,8 @@ public sealed interface Entry {
       int[] upper,
       boolean isClosed,
       List<HiddenSide> sides,
-      boolean isReopened)
+      boolean isReopened,
+      int generation)
       implements Entry {
     public TextSides(
         long id,
@@ -610,7 +612,7 @@ public sealed interface Entry {
         int[] upper,
         boolean isClosed,
         List<HiddenSide> sides) {
-      this(id, winner, lower, upperFamily, upper, isClosed, sides, false);
+      this(id, winner, lower, upperFamily, upper, isClosed, sides, false, 0);
     }
 
     @Override
@@ -620,15 +622,22 @@ public sealed interface Entry {
 
     public TextSides copy(long newId, boolean newIsClosed) {
       return new TextSides(
-          newId, winner, lower, upperFamily, upper, newIsClosed, sides, isReopened);
+          newId, winner, lower, upperFamily, upper, newIsClosed, sides, isReopened, generation);
     }
 
     public TextSides copyAsReopened() {
-      return new TextSides(id, winner, lower, upperFamily, upper, isClosed, sides, true);
+      return new TextSides(
+          id, winner, lower, upperFamily, upper, isClosed, sides, true, generation);
+    }
+
+    public TextSides withGeneration(int newGeneration) {
+      return new TextSides(
+          id, winner, lower, upperFamily, upper, isClosed, sides, isReopened, newGeneration);
     }
 
     public TextSides withSides(List<HiddenSide> newSides) {
-      return new TextSides(id, winner, lower, upperFamily, upper, isClosed, newSides, isReopened);
+      return new TextSides(
+          id, winner, lower, upperFamily, upper, isClosed, newSides, isReopened, generation);
     }
   }
 

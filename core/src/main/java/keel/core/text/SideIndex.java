@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -80,13 +81,15 @@ public final class SideIndex {
 
   /**
    * Returns the open entries whose sides are all closed, or are in earlier entries. All peers have
-   * the entries in one order, so concurrent removals leave the first copy of a side. A reopened
-   * side stays, because a peer that still has it closed may be removing its earlier copies.
+   * the entries in one order, in which a rewritten entry precedes the one that it replaces, so
+   * concurrent removals leave the first copy of a side. A reopened side stays, because a peer that
+   * still has it closed may be removing its earlier copies.
    */
   public List<TextSides> listRedundantEntries() {
     Set<OpenKey> keys = new HashSet<>();
     List<TextSides> redundant = new ArrayList<>();
-    for (TextSides entry : entries) {
+    for (TextSides entry :
+        entries.stream().sorted(Comparator.comparingInt(each -> -each.generation())).toList()) {
       int keyCount = keys.size();
       List<HiddenSide> openSides = listOpenSides(entry);
       openSides.forEach(side -> keys.add(new OpenKey(entry, side)));

@@ -289,7 +289,6 @@ class KnownTextFaultsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/intention-runs-sides.md", withExceptions = AssertionError.class)
   void hotParagraphLosesNoSide() {
     assertHistoriesPass(WorkloadType.HOT_PARAGRAPH, 200004133);
   }

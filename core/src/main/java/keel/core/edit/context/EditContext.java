@@ -61,6 +61,7 @@ public final class EditContext implements StepSink {
   public @Nullable BaseVersion requestVersion;
 
   private final LongSet skippedIds = new LongOpenHashSet(0);
+  private final SideGenerations sideGenerations = new SideGenerations();
   private final VersionVector version;
   private final IndexedIntegrator integrator;
   private final EditEncoder encoder;
@@ -239,7 +240,11 @@ public final class EditContext implements StepSink {
 
   @Override
   public void insertEntry(long node, Entry original) {
-    Entry entry = EncodedText.normalizeEntry(original);
+    Entry entry =
+        EncodedText.normalizeEntry(
+            original instanceof Entry.TextSides sides
+                ? sideGenerations.assignGeneration(sides)
+                : original);
     texts.recordStep(
         node,
         entry,
@@ -264,6 +269,9 @@ public final class EditContext implements StepSink {
           integrator.removeEntry(node, entryId);
           encoder.removeEntry(node, entryId);
         });
+    if (entry instanceof Entry.TextSides sides) {
+      sideGenerations.recordRemoval(sides);
+    }
     if (entry instanceof Entry.Boundary boundary && entry.kind() == EntryKind.TEXT_BOUNDARY) {
       texts.insertBreakTombstone(holder, boundary.key(), entryId);
     }
