@@ -1778,7 +1778,7 @@ components:
       type: object
       required: [action, entry, value, target]
       properties:
-        action: { enum: [move, delete, split, edit, join, insert, crossing_move, regroup, keep, restore] }
+        action: { enum: [move, delete, split, edit, join, insert, crossing_move, regroup, keep, restore, order] }
         entry: { type: string }
         value: { type: [string, "null"] }
         marks: { type: array, items: { $ref: "#/components/schemas/Mark" }, description: Those of a text that the node does not show }

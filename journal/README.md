@@ -11,7 +11,7 @@ the [docs](../README.md) describe the present product. Notes on single faults ar
 - [Order under indents, headings and splits](crossed-gaps.md)
 - [Exact versions of a text](exact-text-versions.md)
 - [Merged cells: copy or move](merged-cells.md)
-- [One order detector (built, not merged)](order-detector.md)
+- [One order detector](order-detector.md)
 - [Order keys](order-keys.md)
 - [Enter while two people type before one word](own-version-split.md)
 - [Joining paragraphs](paragraph-join.md)

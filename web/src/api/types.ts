@@ -172,7 +172,8 @@ export interface ConflictSide {
     | "crossing_move"
     | "regroup"
     | "keep"
-    | "restore";
+    | "restore"
+    | "order";
   entry: string;
   value: string | null;
   /** Those of a hidden text `value`. */

@@ -52,6 +52,7 @@ export function explainConflict(
       restore: target === node ? "restored it" : `restored ${quoteTitle(target)}`,
       join: `joined ${quoteTitle(target)} to the text before it`,
       insert: `put ${quoteTitle(target)} before the joined text`,
+      order: `saw ${quoteTitle(target)}`,
     }[action],
   });
   const offerVersions = (
@@ -290,6 +291,16 @@ export function explainConflict(
       };
     case "changed_order": {
       const headline = "The order has changed";
+      if (sides[0]!.action === "order") {
+        return {
+          headline,
+          outcome: "Keel cannot restore this order. Check it, and move what is misplaced.",
+          sides: sides.map(({ target }, index) => ({
+            deed: `saw ${quoteTitle(target)} ${index % 2 === 0 ? "before" : "after"} ${quoteTitle(sides[index ^ 1]!.target)}`,
+          })),
+          resolutions: [{ label: "Keep as it is", operations: [] }],
+        };
+      }
       if (sides[1]!.action !== "insert") {
         return {
           headline,

@@ -65,7 +65,9 @@ public record Conflict(
     /** Closed a conflict without a change. */
     KEEP,
     /** Closed a conflict by restoring or separating the side's target. */
-    RESTORE
+    RESTORE,
+    /** Such sides come in pairs: their author saw the first target before the second. */
+    ORDER
   }
 
   /**

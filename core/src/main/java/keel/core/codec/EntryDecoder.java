@@ -133,6 +133,7 @@ abstract class EntryDecoder {
       case NEXT_SIBLING -> new Entry.NextSibling(id, readKey());
       case CROSSING -> readCrossing(id);
       case CROSSING_CONTEXT -> new Entry.CrossingContext(id, readKey(), readContext());
+      case SEEN_ORDER -> readSeenOrder(id);
       case SPLIT -> new Entry.SplitMarker(id, readId(), readId());
       case REPETITION -> new Entry.Repetition(id, readId(), readId());
       case RETRACTION -> new Entry.Retraction(id, readId());
@@ -223,6 +224,12 @@ abstract class EntryDecoder {
         generation,
         causes[header >> EntryEncoder.CAUSE_SHIFT],
         range);
+  }
+
+  private Entry readSeenOrder(long id) {
+    long[] anchors = new long[2 * readCount()];
+    Arrays.setAll(anchors, _ -> readId());
+    return new Entry.SeenOrder(id, anchors, readContext(), readContext(), readInt(1) == 1);
   }
 
   private Entry.ReleaseMarker readRelease(long id) {

@@ -191,6 +191,7 @@ abstract class EntryEncoder {
         writeKey(seen.key());
         writeContext(seen.context());
       }
+      case SEEN_ORDER -> writeSeenOrder((Entry.SeenOrder) entry);
       case SPLIT -> {
         Entry.SplitMarker marker = (Entry.SplitMarker) entry;
         writeId(marker.placementId());
@@ -313,6 +314,16 @@ abstract class EntryEncoder {
     if (upper != null) {
       writeKey(upper);
     }
+  }
+
+  private void writeSeenOrder(Entry.SeenOrder order) {
+    writeNumber(order.anchors().length / 2);
+    for (long anchor : order.anchors()) {
+      writeId(anchor);
+    }
+    writeContext(order.context());
+    writeContext(order.moves());
+    writeNumber(order.isReordering() ? 1 : 0);
   }
 
   private void writeDeleteMarker(Entry.DeleteMarker marker) {

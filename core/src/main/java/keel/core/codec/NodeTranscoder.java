@@ -225,6 +225,12 @@ final class NodeTranscoder {
         otherKeys.copyKey(id, 0, id);
         fields.copyIds(otherIds, fields.copyVarint(otherNumbers), id);
       }
+      case SEEN_ORDER -> {
+        fields.copyIds(otherIds, 2 * fields.copyVarint(otherNumbers), id);
+        fields.copyIds(otherIds, fields.copyVarint(otherNumbers), id);
+        fields.copyIds(otherIds, fields.copyVarint(otherNumbers), id);
+        fields.copyVarint(otherNumbers);
+      }
       case SPLIT, JOIN_MARKER, REPETITION -> fields.copyIds(otherIds, 2, id);
       case SKIP, UNDO, RETRACTION -> fields.copyId(otherIds, id);
       case KEEP ->

@@ -67,6 +67,7 @@ public final class ConflictFinder {
     }
     if (node.state.isVisible()) {
       tree.addChangedOrderConflicts();
+      OrderDetector.addConflict(nodes, finder.text, finder::addConflict);
       AttributeScopes.findConflictSides(nodes, node)
           .forEach(
               (name, sides) ->
@@ -150,6 +151,7 @@ public final class ConflictFinder {
         || node.hasKind(EntryKind.TEXT_BOUNDARY)
         || node.hasKind(EntryKind.CHILD_BOUNDARY)
         || node.hasKind(EntryKind.SPLIT)
+        || node.hasKind(EntryKind.SEEN_ORDER)
         || node.<Entry.Crossing>getList(EntryKind.CROSSING).stream()
             .anyMatch(crossing -> crossing.cause() != Entry.Crossing.Cause.DEPARTURE)
         || node.hasDerivedText()

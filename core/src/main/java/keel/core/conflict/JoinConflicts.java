@@ -57,6 +57,7 @@ final class JoinConflicts {
       for (int index = 1; index < members.size(); index++) {
         finder.addCompetingJoins(members.get(index));
         finder.addUnseenPlacements(members, index);
+        finder.addUnseenOutdents(members.get(index));
       }
     } else if (host.hasDeleteMarker()) {
       finder.addSurvivingParts(text, Deletion.of(host));
@@ -226,6 +227,35 @@ final class JoinConflicts {
       }
       sides.add(
           new Conflict.Side(Conflict.Action.MOVE, sites.unpack(carried.placementId()), null, null));
+    }
+  }
+
+  /** A concurrent outdent has passed the joined {@code member}, which no displacement can name. */
+  private void addUnseenOutdents(Node member) {
+    if (!isAfter(member, host) || !OrderDetector.hasContent(nodes, host)) {
+      return;
+    }
+    int[] key = member.placement.key();
+    long joinId = member.getDeleteMarkers().getFirst().id();
+    for (Entry.Crossing crossing :
+        Regroupings.selectUnreverted(
+            UnseenCrossings.listCrossingsOver(
+                nodes, nodes.getNode(member.placement.family()), key))) {
+      Node outdented =
+          crossing.cause() == Entry.Crossing.Cause.FORWARD_MOVE
+              ? nodes.findVisibleNode(crossing.node())
+              : null;
+      if (outdented != null
+          && isAfter(outdented, member)
+          && crossing.endsAt(outdented.placement.key())
+          && outdented.hasKind(EntryKind.SEEN_ORDER)
+          && member.hasKind(EntryKind.SEEN_ORDER)
+          && !Regroupings.isSeen(member, key, crossing)
+          && !OrderDetector.hasSeenEntry(member, crossing.id())
+          && !OrderDetector.hasSeenEntry(outdented, joinId)) {
+        addJoinSide(joinId, member);
+        addSide(Conflict.Action.REGROUP, crossing.id(), outdented.id);
+      }
     }
   }
 

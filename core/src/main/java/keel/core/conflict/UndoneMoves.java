@@ -18,7 +18,7 @@ public final class UndoneMoves {
   private UndoneMoves() {}
 
   /** Returns the record for {@code node}, whose {@code target} has just been withdrawn. */
-  public static Entry createRecord(long id, Node node, Entry.Placement target) {
+  public static Entry.CrossingContext createRecord(long id, Node node, Entry.Placement target) {
     return new Entry.CrossingContext(id, createKey(node.placement), new long[] {target.id()});
   }
 

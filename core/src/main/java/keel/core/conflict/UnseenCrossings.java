@@ -79,7 +79,7 @@ public final class UnseenCrossings {
    * Returns the visible member from which {@code node} has inherited its target, or else {@code
    * node}.
    */
-  private static Node findTargetHolder(NodeSource nodes, Node node) {
+  static Node findTargetHolder(NodeSource nodes, Node node) {
     Node holder = node;
     while (holder.isPart() && holder.findEntry(node.placement.id()) < 0) {
       Boundaries boundaries = Parts.getBoundaries(nodes, holder);

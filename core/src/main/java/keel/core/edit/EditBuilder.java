@@ -36,6 +36,7 @@ import keel.core.edit.tree.JoinOperations;
 import keel.core.edit.tree.KeepMarkers;
 import keel.core.edit.tree.MoveConflictResolver;
 import keel.core.edit.tree.MoveOperations;
+import keel.core.edit.tree.OrderRecorder;
 import keel.core.edit.tree.SplitOperations;
 import keel.core.edit.tree.TreeEntries;
 import keel.core.edit.tree.ValueOperations;
@@ -176,6 +177,7 @@ public final class EditBuilder {
     }
     divideSpans(author, divider);
     sides.closeDeferredSides();
+    OrderRecorder.recordOrder(edit, operations, this::finishTexts);
   }
 
   /** The copies have the present content, whatever the author of the request saw. */

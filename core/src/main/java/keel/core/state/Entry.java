@@ -286,6 +286,31 @@ public sealed interface Entry {
     }
   }
 
+  /**
+   * The order in which the author of the edit that positioned this node saw the content around it.
+   *
+   * @param anchors pairs of ids, which name the end of one text and the start of a later one
+   * @param context for each other site, the highest id among the moves that had carried an anchor;
+   *     ascending
+   * @param moves for each site, the highest id among the earlier edits that have reordered this
+   *     node on purpose, or an ancestor that it has entered or left since; ascending
+   * @param isReordering whether this edit has reordered the node on purpose
+   */
+  record SeenOrder(long id, long[] anchors, long[] context, long[] moves, boolean isReordering)
+      implements Entry {
+    @Override
+    public EntryKind kind() {
+      return EntryKind.SEEN_ORDER;
+    }
+
+    /** Returns whether the author had seen {@code moveId}. */
+    public boolean covers(long moveId) {
+      return PackedIds.getSiteIndex(moveId) == PackedIds.getSiteIndex(id)
+          ? moveId <= id
+          : PackedIds.isCovered(moveId, context);
+    }
+  }
+
   /** Records that the node was split when its first placement was {@code placementId}. */
   record SplitMarker(long id, long placementId, long sibling) implements Entry {
     @Override

@@ -35,6 +35,7 @@ public enum EntryKind {
   CROSSING_CONTEXT,
   CHOICE,
   STATEMENT,
+  SEEN_ORDER,
   /** Held in a {@link Text}, not in the entry array. It stays last: its ordinal is not stored. */
   CHARACTER;
 

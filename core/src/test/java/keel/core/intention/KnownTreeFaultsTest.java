@@ -222,32 +222,21 @@ class KnownTreeFaultsTest {
     checkSeeds(WorkloadType.STRUCTURE, 11033660);
   }
 
+  /** See journal/order-detector.md. */
   @Test
   @ExpectedToFail(
-      value = "the undo of a split removes its crossing",
+      value = "the listed conflict is a changed order, and names no changed ancestor",
       withExceptions = AssertionError.class)
-  void redoneSubstepPassesNoTextOfAnUndoneSplit() {
-    checkSeeds(WorkloadType.NESTING, 8366128);
+  void separatedTextChangesNoAncestors() {
+    checkSeeds(WorkloadType.NESTING, 30002640);
   }
 
   @Test
   @ExpectedToFail(
-      value = "no unseen crossing covers the displaced node",
+      value = "the listed conflict names only the reversed pair that an author recorded",
       withExceptions = AssertionError.class)
-  void overlappingRegroupingsLeaveNoChangedOrder() {
-    checkSeeds(
-        WorkloadType.NESTING,
-        8441949,
-        8516264,
-        10000973,
-        10049051,
-        11074358,
-        11125502,
-        11149627,
-        21076808,
-        21079760,
-        30002640,
-        60021831);
+  void changedOrderNamesEveryReversedStep() {
+    checkSeeds(WorkloadType.NESTING, 200037117);
   }
 
   @Test

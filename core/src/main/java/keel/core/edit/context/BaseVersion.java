@@ -22,8 +22,10 @@ import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.KeyRange;
 import keel.core.state.Node;
+import keel.core.state.NodeSource;
 import keel.core.state.OrderKeys;
 import keel.core.state.PackedIds;
+import keel.core.tree.AnchorPair;
 import keel.core.tree.Candidates;
 import keel.core.tree.ChildLists;
 import keel.core.tree.Joins;
@@ -45,6 +47,9 @@ public final class BaseVersion {
 
   private final Long2LongMap firstIdsByEdit = new Long2LongOpenHashMap(0);
   private final UndoHistory history;
+
+  /** The visible nodes whose position the author did not see, or null until they are needed. */
+  private @Nullable LongArrayList movedIds;
 
   /** The key at which the author of the current operation saw its sibling {@code after}. */
   private int @Nullable [] siblingKey;
@@ -218,6 +223,36 @@ public final class BaseVersion {
       }
     }
     return new Destination(edit.sites.unpack(owner.id), Position.FIRST);
+  }
+
+  /**
+   * Returns the nodes that the author saw in {@code family} and that have moved since. It reads the
+   * whole manual, so call it only if {@code family} no longer names them.
+   */
+  List<Node> listDepartedChildren(Node family) {
+    if (movedIds == null) {
+      movedIds = findMovedIds(family);
+    }
+    NodeSource nodes = edit.nodes.createUncachedSource();
+    return movedIds
+        .longStream()
+        .filter(id -> findSeenPlacement(nodes.getNode(id)).family() == family.id)
+        .mapToObj(edit.nodes::getNode)
+        .toList();
+  }
+
+  private LongArrayList findMovedIds(Node descendant) {
+    NodeSource nodes = edit.nodes.createUncachedSource();
+    LongArrayList ids = new LongArrayList();
+    LongArrayList stack = LongArrayList.of(AnchorPair.listCarriers(nodes, descendant).getLast().id);
+    while (!stack.isEmpty()) {
+      Node node = nodes.getNode(stack.popLong());
+      if (containsId(node.id) && !containsId(node.placement.id())) {
+        ids.add(node.id);
+      }
+      stack.addAll(ChildLists.getVisibleChildren(nodes, node));
+    }
+    return ids;
   }
 
   Entry.Placement findSeenPlacement(Node node) {

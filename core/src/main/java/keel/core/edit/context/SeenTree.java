@@ -37,11 +37,7 @@ public record SeenTree(EditContext edit) {
       return;
     }
     Node family = edit.nodes.getNode(node.placement.family());
-    List<Entry.Crossing> earlier =
-        family.<Entry.Crossing>getList(EntryKind.CROSSING).stream()
-            .filter(each -> each.cause() == Entry.Crossing.Cause.DEPARTURE)
-            .sorted(Comparator.comparingInt(Entry.Crossing::generation))
-            .toList();
+    List<Entry.Crossing> earlier = listDepartures(family);
     List<Entry.Crossing> outdated =
         earlier.subList(0, Math.max(0, earlier.size() + 1 - MAX_DEPARTURE_COUNT));
     if (outdated.stream().anyMatch(each -> edit.isNew(each.id()))) {
@@ -58,6 +54,14 @@ public record SeenTree(EditContext edit) {
             earlier.isEmpty() ? 0 : earlier.getLast().generation() + 1,
             Entry.Crossing.Cause.DEPARTURE,
             new KeyRange(null, null)));
+  }
+
+  /** Returns those that {@code family} still names, oldest first. */
+  private static List<Entry.Crossing> listDepartures(Node family) {
+    return family.<Entry.Crossing>getList(EntryKind.CROSSING).stream()
+        .filter(each -> each.cause() == Entry.Crossing.Cause.DEPARTURE)
+        .sorted(Comparator.comparingInt(Entry.Crossing::generation))
+        .toList();
   }
 
   public Entry.Placement getPlacement(Node node) {
@@ -181,6 +185,10 @@ public record SeenTree(EditContext edit) {
       if (moved != null) {
         candidates.add(moved);
       }
+    }
+    if (listDepartures(family).stream().filter(each -> !edit.hasSeen(each.id())).count()
+        >= MAX_DEPARTURE_COUNT) {
+      candidates.addAll(edit.baseVersion.listDepartedChildren(family));
     }
     return candidates.stream()
         .filter(this::isVisible)

@@ -36,6 +36,8 @@ record Crossings(EditContext edit) {
   /** For each node, a family keeps the first generation of crossings and this many latest ones. */
   private static final int MAX_GENERATION_COUNT = 16;
 
+  private static final int MAX_EARLIER_UNDO_COUNT = 3;
+
   /** Call it before {@code node} moves to {@code key} in {@code family}. */
   void recordMove(Node node, long family, int[] key) {
     CrossedGaps path = findPath(node, family, key);
@@ -356,8 +358,15 @@ record Crossings(EditContext edit) {
 
   /** Call it when the withdrawal of {@code target} has moved {@code node}. */
   void recordUndoneMove(Node node, Entry.Placement target) {
-    UndoneMoves.listRecords(node).forEach(undo -> edit.removeEntry(node.id, undo.id()));
-    edit.insertEntry(node.id, UndoneMoves.createRecord(edit.createId(), node, target));
+    Entry.CrossingContext latest = UndoneMoves.createRecord(edit.createId(), node, target);
+    int keptCount = 0;
+    // A concurrent move may have seen only the target of an earlier undo to the same position.
+    for (Entry.CrossingContext undo : UndoneMoves.listRecords(node).reversed()) {
+      if (!Arrays.equals(undo.key(), latest.key()) || ++keptCount > MAX_EARLIER_UNDO_COUNT) {
+        edit.removeEntry(node.id, undo.id());
+      }
+    }
+    edit.insertEntry(node.id, latest);
   }
 
   /**

@@ -7,6 +7,7 @@ import keel.core.NodeState;
 import keel.core.Position;
 import keel.core.conflict.ChoiceConflicts;
 import keel.core.conflict.Displacement;
+import keel.core.edit.context.Arguments;
 import keel.core.edit.context.EditContext;
 import keel.core.state.Entry;
 import keel.core.state.Node;
@@ -35,9 +36,20 @@ public record MoveConflictResolver(EditContext edit, MoveOperations moves) {
 
   /**
    * Moves the displaced {@code node} and its run back to the side on which their author saw them.
+   * Refuses if that contradicts an order that was recorded around a moved node.
    */
   public void restoreOrder(Node node) {
     Displacement displacement = Objects.requireNonNull(Displacement.find(edit.nodes, node));
+    moveDisplacedRun(node, displacement);
+    if (new RestoredOrderCheck(edit, displacement.crossing().node()).contradictsSeenOrder()) {
+      throw Arguments.createBadRequest(
+          "the order cannot be restored, as other edits have rearranged the content around it;"
+              + " move the item yourself");
+    }
+  }
+
+  private void moveDisplacedRun(Node node, Displacement listed) {
+    Displacement displacement = listed;
     if (displacement.neighbour().id == node.id
         || displacement.crossing().cause() == Entry.Crossing.Cause.TEXT_JOIN) {
       moves.restoreNode(edit.nodes.getNode(displacement.crossing().node()));
