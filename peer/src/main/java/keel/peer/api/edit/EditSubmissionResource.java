@@ -90,7 +90,9 @@ public final class EditSubmissionResource implements Handler {
         });
   }
 
-  /** The choice of a side may read the history, and a reused row the manual. Both do so on a worker. */
+  /**
+   * The choice of a side may read the history, and a reused row the manual. Both do so on a worker.
+   */
   private void submitRequest(Exchange exchange, EditRequest request, @Nullable String key) {
     if (request.operations().stream().noneMatch(Operation.Resolve.class::isInstance)
         && !SourceTables.insertsReference(request.operations())) {
