@@ -10,5 +10,9 @@
 - **Later:** A reference that was restored after a column command had the wrong headings. Refusing the command would block it for good, and refusing the
   restore would break P4. The command now marks the deleted references, which are conflicts once they are visible. If rows have ids, it reads the memory area too.
   `reusedRowThatIsRestoredAfterAColumnCommandIsListed` replaces a test that expected one of those refusals, and also changes the source table.
-- **Open:** A reference that is inserted concurrently is not listed (`reusedRowThatIsInsertedDuringAColumnCommandIsListed`). It would have to record the columns of both tables,
-  but an insert or import does not resolve references, and `core` cannot. Nothing was built.
+- **Concurrent insertion:** A column command is refused beside a visible reference, so any column change in the reference's own table has not seen it, and is a conflict.
+  `core` cannot resolve the source. A note on the row was built first, but could never be dismissed. `POST /edits` now resolves an inserted reference on a worker, and stores
+  `keel-source-table`. The note remains for a reference without the right table: one of an earlier release, or one whose `conref` or key was changed later.
+  Listing the changed tables on the root by XML id was rejected on paper, as ids repeat across topics.
+- **Tests:** `PageApiTest.reusedRowThatIsInsertedDuringAColumnCommand…`, and `SourceScopeTest.reusedRowStatesThatTheColumnsOfItsSourceWereChanged`.
+- **Cost:** Such an insert reads the whole manual. A column change that its author had seen is listed too.

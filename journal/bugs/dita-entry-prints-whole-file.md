@@ -17,3 +17,4 @@
   imported again.
 - **A second reader (a model) confirmed this only in part.** The information that the test needs exists: the entry still names its topic. What is missing is the authors' intent, and the fix that was built
   fails on that, since `topicThatAnEarlierReleasePrintedWithoutItsOwnEntryStaysPrinted` has the same visible entries and requires the opposite. Nothing is lost, but Keel does not report the extra topics, although it could.
+- **Now reported.** Such an entry has a note that names the additional topics, on the page and in print, until they are deleted (`entryOfAnEarlierImportStatesWhichContentItDoesNotName`).

@@ -17,3 +17,7 @@
   The API client's insert likewise equals that of a new step. Matching its text against other modules would be a guess, and wrong for a common step such as "Close the valve".
 - **Confirmed by a second reader (a model),** for both tests: `Operation.Insert` has a parent, a position and a `NodeContent`, which has no id or source. A copy with `warningRefs="w"` is therefore the same edit as a new step that names
   its own module's warning. Keel gives no notice. It could tell that such a step was inserted after the import and that several modules define `w`, but that would also mark every correct step of this kind; it was not built.
+- **Now reported.** A step that was inserted into a module without a scope, and whose id has other texts in other modules, shows its own module's text and up to three others, marked as uncertain.
+  That includes correct steps, until an author sets the attribute again. Consecutive id counters were first taken as the sign of an import, but they also matched a copy that was made right after it.
+  An initial order key is exact (`isCreatedWithParent`). `stepThatAnEarlierReleaseCopiedKeepsItsWarning` is still expected to fail.
+- **Replaced tests.** `stepThatIsWrittenInMovedContent…` and `…CopiedWithinItsModule…` required the bare warning after such an insert. They now require the whole notice, with that warning first.

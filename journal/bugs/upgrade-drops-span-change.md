@@ -24,3 +24,5 @@
   A command on such a copy now also writes its pin and columns on its row, where the source finds them. `revertedDeletionOfTheFirstRowKeepsALaterResize`
   uses edits that 0.2.0 made.
 - **Cost:** Four more kinds of attribute. A slice of a long table looks 64 rows ahead for pins.
+- **Reported for format 3 too:** Its deletion names no row, but leaves fewer pinned rows than the pin's count. That is a conflict (`reducedCountThatIncludesARowDeletedByFormatThreeIsListed`).
+  More nodes can therefore have a conflict, so a store of format 3 is reindexed when it is opened, until its first checkpoint.
