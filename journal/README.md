@@ -114,6 +114,7 @@ the [docs](../README.md) describe the present product. Notes on single faults ar
 - [Measurements of the first release](first-release-measurements.md)
 - [Performance of the first release](first-release-performance.md)
 - [Checking intent without knowing the rules](intention-checker.md)
+- [50,000 histories of each table workload](intention-runs-tables.md)
 - [50,000 histories of each tree workload](intention-runs-tree.md)
 - [Measuring the finished peer](performance-measurement.md)
 - [What to prove, and about what](proof-design.md)
