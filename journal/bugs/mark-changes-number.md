@@ -16,6 +16,7 @@
   Instead, a splice of a number with several equal marks records that the mark is present (`KnownTextFaultsTest.undosOfTwoEqualExponentsInventNoNumber`).
 - **Queued typing.** A splice that waited in the browser gave 20⁶ too, because a revision names only characters. A splice can now name the `marks` that its author saw,
   and the editor's do. `UnseenMarks` gives the number those marks, and lists the others as a side. `seen-state.spec.ts` shows it.
-- **Open.**
-  - An API client that omits `marks` still gets 20⁶. One that saw the exponent sends the same request, so no rule on the peer can tell them apart. A revision that includes the
-    marks would break the released protocol, in which `setMarks` brings no new revision. `TextMarkTest` has the expected failure.
+- **Clients that omit `marks`.** One that saw the exponent sent the same request as one that did not, and both got 20⁶. A revision now has a suffix that hashes the mark changes of its text,
+  if there are any. Offsets ignore the suffix. A splice without `marks` that changes a sentence with a number gets `stale_revision` if the suffix is outdated, which clients must already handle.
+  - Listing a conflict instead needs the marks that the client saw. It would also be wrong for a client that follows the events, as `setMarks` brings no revision. That client now reads the node once more.
+  - Remembering in the revision cache under which marks a name was issued was rejected: a reread gives the same name, and a restart loses the cache.

@@ -17,9 +17,7 @@ import keel.core.state.EntryKind;
 import keel.core.state.Node;
 import keel.core.state.NodeSource;
 import keel.core.tree.AnchorPair;
-import keel.core.tree.Joins;
 import keel.core.tree.TextAnchor;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Finds content that is no longer in the {@linkplain Entry.SeenOrder order that an author saw},

@@ -153,6 +153,11 @@ public final class EditBuilder {
               : new BaseVersion(edit, base.version(), base.ownEdits(), workspace.undoHistory());
     }
     for (Operation operation : operations) {
+      if (operation instanceof Operation.Splice splice) {
+        new UnseenMarks(edit, revisions, marks).checkRevision(splice, baseVersion);
+      }
+    }
+    for (Operation operation : operations) {
       if (operation instanceof Operation.Undo undo) {
         textReverter.extendSidesForDigits(findInverses(undo.edit()));
       }

@@ -13,6 +13,7 @@ import keel.core.state.NodeSource;
 import keel.core.state.OrderKeys;
 import keel.core.state.SiteTable;
 import keel.core.state.Text;
+import keel.core.text.MarkChange;
 import keel.core.tree.TextSlice;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * @param segments never empty; the first is the node's own
  */
 public record NodeText(List<Segment> segments) {
+  private static final char MARK_SUFFIX_SEPARATOR = '.';
+
   /** The own range of one node. */
   public record Segment(Node member, TextSlice slice) {}
 
@@ -155,8 +158,43 @@ public record NodeText(List<Segment> segments) {
     return marks;
   }
 
-  /** A joined node has a revision of its own, as a client that read it earlier lacks the join. */
+  /** Names the characters, and in a suffix the {@linkplain #listMarkChanges mark changes}. */
   public String getRevision(SiteTable sites) {
+    return getTextRevision(sites) + createMarkSuffix(sites);
+  }
+
+  /** Returns the {@link #getTextRevision text revision} of the name {@code revision}. */
+  public static String removeMarkSuffix(String revision) {
+    int index = revision.indexOf(MARK_SUFFIX_SEPARATOR);
+    return index < 0 ? revision : revision.substring(0, index);
+  }
+
+  /** Returns whether {@code revision} was issued with the present mark changes. */
+  public boolean hasMarkChangesOf(String revision, SiteTable sites) {
+    return revision.equals(removeMarkSuffix(revision) + createMarkSuffix(sites));
+  }
+
+  /** Returns the changes of marks on parts of numbers, in all families of this text. */
+  public List<MarkChange> listMarkChanges() {
+    List<MarkChange> changes = new ArrayList<>(0);
+    for (Segment segment : segments) {
+      if (segment.slice().family().hasKind(EntryKind.MARK_TOMBSTONE)) {
+        changes.addAll(MarkChange.listAll(segment.slice().family()));
+      }
+    }
+    return changes;
+  }
+
+  private String createMarkSuffix(SiteTable sites) {
+    long hash = 0;
+    for (MarkChange change : listMarkChanges()) {
+      hash += sites.hashId(change.markup().id());
+    }
+    return hash == 0 ? "" : MARK_SUFFIX_SEPARATOR + Long.toString(hash >>> 1, Character.MAX_RADIX);
+  }
+
+  /** A joined node has a revision of its own, as a client that read it earlier lacks the join. */
+  public String getTextRevision(SiteTable sites) {
     return hashIdentities(sites) + (mayBeJoined() ? "j" : "");
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import keel.core.Id;
 import keel.core.Operation;
+import keel.core.paragraph.NodeText;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -50,6 +51,9 @@ class PartialRevertTest {
     first.receiveEdits(second.log);
     second.clockMillis += 1000;
     second.spliceText("t", 10, 1, "n");
+    // Names the old characters with the present mark changes, as an unseen exponent is refused.
+    String current = first.getRevision("t");
+    revision += current.substring(NodeText.removeMarkSuffix(current).length());
     Id revert =
         first.revertEdits(
             first.apply(new Operation.Splice(first.getId("t"), 8, 1, " anw", revision)));

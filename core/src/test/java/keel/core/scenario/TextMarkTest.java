@@ -1,18 +1,19 @@
 package keel.core.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Map;
 import keel.core.Conflict;
 import keel.core.Id;
+import keel.core.InvalidOperationException;
 import keel.core.Mark;
 import keel.core.NodeView;
 import keel.core.Operation;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Marks are content. In the expected texts, {@code ^} precedes each marked character. */
 class TextMarkTest {
@@ -404,16 +405,38 @@ class TextMarkTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a revision does not say which marks its client saw",
-      withExceptions = AssertionError.class)
-  void spliceAgainstARevisionCompetesWithALaterExponent() {
-    createPeers("Limit 106 Pa", "");
+  void spliceWithoutMarksIsRefusedAfterAnUnseenExponent() {
+    createPeers("Limit 106 Pa. Then wait", "");
     String revision = first.getRevision("t");
     second.addMark("t", "6", "sup");
     Peer.synchronize(peers);
-    first.apply(new Operation.Splice(first.getId("t"), 6, 1, "2", revision));
-    assertThat(mergeText()).isIn("Limit 206 Pa", "Limit 10^6 Pa");
+    Id node = first.getId("t");
+    for (Operation splice :
+        List.of(
+            new Operation.Splice(node, 6, 1, "2", revision),
+            new Operation.Splice(node, 10, 0, "k", revision))) {
+      assertThatThrownBy(() -> first.apply(splice))
+          .isInstanceOf(InvalidOperationException.class)
+          .hasMessageContaining("read the node again");
+    }
+    first.apply(new Operation.Splice(node, 19, 4, "stop", revision));
+    assertThat(mergeText()).isEqualTo("Limit 10^6 Pa. Then stop");
+
+    first.apply(new Operation.Splice(node, 6, 1, "2", first.getRevision("t")));
+    assertThat(mergeText()).isEqualTo("Limit 20^6 Pa. Then stop");
+    assertThat(first.describeConflicts()).isEmpty();
+  }
+
+  @Test
+  void spliceWithoutMarksIsRefusedAfterAnUnseenRemovalOfAnExponent() {
+    createPeers("Limit 106 Pa", "");
+    Id exponent = second.addMark("t", "6", "sup");
+    Peer.synchronize(peers);
+    Operation splice = new Operation.Splice(first.getId("t"), 6, 1, "2", first.getRevision("t"));
+    second.apply(new Operation.Undo(exponent));
+    Peer.synchronize(peers);
+
+    assertThatThrownBy(() -> first.apply(splice)).hasMessageContaining("read the node again");
   }
 
   @ParameterizedTest

@@ -99,7 +99,9 @@ public record CursorOperations(
     }
     String name = splice.revision();
     boolean isOutdated =
-        name != null && !name.equals(NodeText.of(edit.nodes, node).getRevision(edit.sites));
+        name != null
+            && !NodeText.removeMarkSuffix(name)
+                .equals(NodeText.of(edit.nodes, node).getTextRevision(edit.sites));
     if (state != null && isLatestOwnVersion(node, state)) {
       return canRemove(state, splice.deleteCount())
               && needsOwnVersion(node, splice, state, isOutdated)

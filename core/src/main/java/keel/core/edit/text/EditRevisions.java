@@ -40,9 +40,11 @@ public final class EditRevisions {
     if (revision == null || revision.node() != node.id) {
       NodeText text = NodeText.of(edit.nodes, node);
       // An undone part has no range, although its revision equals that of an empty one.
-      boolean isCurrent = !node.isUndonePart() && name.equals(cache.issueRevision(text));
-      boolean hasSameText =
-          isCurrent || (!node.isUndonePart() && name.equals(text.hashIdentities(edit.sites)));
+      boolean isCurrent =
+          !node.isUndonePart()
+              && NodeText.removeMarkSuffix(name)
+                  .equals(NodeText.removeMarkSuffix(cache.issueRevision(text)));
+      boolean hasSameText = isCurrent || (!node.isUndonePart() && hasSameCharacters(text, name));
       Revision current = openCurrentText(node);
       revision = hasSameText ? current : getEarlierRevision(node, name);
       revisionsByName.put(name, revision);
@@ -75,8 +77,9 @@ public final class EditRevisions {
   }
 
   private boolean hasSameCharacters(NodeText text, String name) {
-    return name.equals(text.getRevision(edit.sites))
-        || name.equals(text.hashIdentities(edit.sites));
+    String textRevision = NodeText.removeMarkSuffix(name);
+    return textRevision.equals(text.getTextRevision(edit.sites))
+        || textRevision.equals(text.hashIdentities(edit.sites));
   }
 
   /** Returns the characters of {@link #openRevision}, without storing a merge. */

@@ -53,7 +53,8 @@ public final class RevisionCache implements ExecutedForm.RevisionIssuer {
 
   @Override
   public String issueRevision(NodeText text) {
-    String name = text.getRevision(sites);
+    String issuedName = text.getRevision(sites);
+    String name = NodeText.removeMarkSuffix(issuedName);
     Revision revision = Revision.of(text);
     Revision replaced = revisions.put(name, revision);
     heads.compute(name, (_, _) -> findOnlyHead(text.segments().getFirst().slice().family()));
@@ -65,11 +66,11 @@ public final class RevisionCache implements ExecutedForm.RevisionIssuer {
       heads.remove(revisions.firstEntry().getKey());
       addBytes(revisions.pollFirstEntry().getValue(), -1);
     }
-    return name;
+    return issuedName;
   }
 
   Revision getRevision(long node, String name) {
-    Revision revision = revisions.get(name);
+    Revision revision = revisions.get(NodeText.removeMarkSuffix(name));
     if (revision == null || revision.node() != node) {
       throw new InvalidOperationException(
           InvalidOperationException.Code.STALE_REVISION,
@@ -83,7 +84,7 @@ public final class RevisionCache implements ExecutedForm.RevisionIssuer {
   }
 
   Entry.@Nullable TextHead findHead(String name) {
-    return heads.get(name);
+    return heads.get(NodeText.removeMarkSuffix(name));
   }
 
   private static Entry.@Nullable TextHead findOnlyHead(Node family) {

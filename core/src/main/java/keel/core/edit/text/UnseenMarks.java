@@ -1,11 +1,14 @@
 package keel.core.edit.text;
 
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import keel.core.InvalidOperationException;
 import keel.core.Mark;
 import keel.core.Operation;
 import keel.core.edit.context.Arguments;
+import keel.core.edit.context.BaseVersion;
 import keel.core.edit.context.EditContext;
 import keel.core.edit.context.Revision;
 import keel.core.paragraph.NodeText;
@@ -18,9 +21,12 @@ import keel.core.text.Marks;
 import keel.core.text.Markups;
 import keel.core.text.Patch;
 import keel.core.text.Words;
+import org.jspecify.annotations.Nullable;
 
 /** The {@link MarkChange mark changes} at a splice that its author has not seen. */
 public record UnseenMarks(EditContext edit, EditRevisions revisions, MarkOperations marks) {
+  private record ChangedNumber(int from, int to, String text) {}
+
   /**
    * Call it before {@code splice} is applied. Each number that it changes, or whose sentence it
    * changes, gets the marks that its author saw. Other marks become a hidden side.
@@ -30,30 +36,63 @@ public record UnseenMarks(EditContext edit, EditRevisions revisions, MarkOperati
       return;
     }
     NodeText current = NodeText.of(edit.nodes, node);
-    if (current.listSlices().stream()
-        .allMatch(each -> MarkChange.listAll(each.family()).isEmpty())) {
+    if (current.listMarkChanges().isEmpty()) {
       return;
     }
+    String characters = current.getCharacters();
+    List<Mark> currentMarks = current.getMarks(edit.sites);
+    for (ChangedNumber number : listChangedNumbers(node, splice)) {
+      List<Mark> seenMarks = Marks.sliceMarks(splice.marks(), number.from, number.to, 0);
+      // Opening the revision stores a merge, which a splice with a cursor avoids.
+      if (hasOtherMarks(characters, currentMarks, number.text, seenMarks)) {
+        Revision revision = revisions.openRevision(node, splice.revision());
+        hideChange(TextLocation.ofOffset(edit.nodes, revision, number.to), number.text, seenMarks);
+      }
+    }
+  }
+
+  /**
+   * Refuses a {@code splice} without marks that changes a number, or its sentence, unless its
+   * revision or {@code base} has each mark change: its author's value is unknown. Call it before
+   * any operation of the edit.
+   */
+  public void checkRevision(Operation.Splice splice, @Nullable BaseVersion base) {
+    if (splice.marks() != null || splice.revision() == null) {
+      return;
+    }
+    Node node = edit.getNode(splice.node());
+    NodeText current = NodeText.of(edit.nodes, node);
+    if (!current.hasMarkChangesOf(splice.revision(), edit.sites)
+        && (base == null
+            || !current.listMarkChanges().stream()
+                .allMatch(change -> base.containsId(change.markup().id())))
+        && !listChangedNumbers(node, splice).isEmpty()) {
+      throw new InvalidOperationException(
+          InvalidOperationException.Code.STALE_REVISION,
+          "the marks of a number in node "
+              + splice.node()
+              + " have changed since revision '"
+              + splice.revision()
+              + "'; read the node again, or send marks");
+    }
+  }
+
+  private List<ChangedNumber> listChangedNumbers(Node node, Operation.Splice splice) {
     String seen = revisions.readCharacters(node, splice.revision()).toString();
     Arguments.checkRange(seen, splice.offset(), (long) splice.offset() + splice.deleteCount());
     int spliceEnd = splice.offset() + splice.deleteCount();
     SentenceContext words = SentenceContext.of(seen, splice.offset(), spliceEnd);
-    String characters = current.getCharacters();
-    List<Mark> currentMarks = current.getMarks(edit.sites);
+    List<ChangedNumber> numbers = new ArrayList<>();
     for (int from = splice.offset() - words.before().length(), to;
         from < spliceEnd + words.after().length();
         from = to + 1) {
       to = Words.findEnd(seen, from);
-      String number = seen.substring(from, to);
-      List<Mark> seenMarks = Marks.sliceMarks(splice.marks(), from, to, 0);
-      // Opening the revision stores a merge, which a splice with a cursor avoids.
-      if (Words.hasDigit(number)
-          && isChanged(seen, from, to, splice)
-          && hasOtherMarks(characters, currentMarks, number, seenMarks)) {
-        Revision revision = revisions.openRevision(node, splice.revision());
-        hideChange(TextLocation.ofOffset(edit.nodes, revision, to), number, seenMarks);
+      String word = seen.substring(from, to);
+      if (Words.hasDigit(word) && isChanged(seen, from, to, splice)) {
+        numbers.add(new ChangedNumber(from, to, word));
       }
     }
+    return numbers;
   }
 
   /**
