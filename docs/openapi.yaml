@@ -647,6 +647,7 @@ paths:
     post:
       operationId: replaceGrant
       summary: Replace the roles or the name of a person
+      description: A promotion to publisher cancels their codes and keys, and the reply has a new `code`.
       parameters:
         - { name: id, in: path, required: true, schema: { type: string } }
       requestBody:
@@ -1839,18 +1840,20 @@ components:
       properties: { id: { type: string }, name: { type: string }, roles: { $ref: "#/components/schemas/Roles" } }
     ListedPerson:
       allOf: [{ $ref: "#/components/schemas/Person" }]
-      required: [hasConcurrentGrants, isEnrolledHere, credentials]
+      required: [hasConcurrentGrants, hasDisputedGrant, isEnrolledHere, credentials]
       properties:
         hasConcurrentGrants: { type: boolean }
+        hasDisputedGrant: { type: boolean, description: A signer who was demoted or cancelled meanwhile has changed the person. }
         isEnrolledHere: { type: boolean }
         credentials: { type: array, items: { $ref: "#/components/schemas/Credential" } }
     Credential:
       type: object
-      required: [id, kind, status, timeMillis, issuer]
+      required: [id, kind, status, hasDisputedCancellation, timeMillis, issuer]
       properties:
         id: { type: string }
         kind: { enum: [admin_key, code, key] }
         status: { enum: [active, cancelled, invalid] }
+        hasDisputedCancellation: { type: boolean, description: Only signers who were demoted or cancelled meanwhile have cancelled it. }
         timeMillis: { type: integer }
         issuer: { type: [string, "null"], description: Null for an administrator. }
         device: { type: string }

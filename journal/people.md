@@ -7,17 +7,35 @@ Anyone could type a colleague's name, change a torque and issue a release. There
 
 ## Decisions
 
-Only the chosen options were built; the reasons against the others are reasoned, not measured.
+Unless it says so, a rejected option was not built; the reasons against the others are reasoned, not measured.
 
 | Question | Choice | Rejected |
 | --- | --- | --- |
 | Where statements are | Opaque entries of the root, so the log, joins, backups and repair already carry them | The gossip of revocations has no causal order with edits. A hidden node needs exceptions in every listing and export. |
-| Who is named in an edit | Name, person id and 8 digits of the device id in the author field: 22 more bytes | A header field changes every reader of edits. A key id alone needs the statements to list any history. |
-| How listings show it | One label from `Edit.getAuthor`, so no listing can omit it | A structured field in each of about ten replies |
+| Who is named in an edit | Name, 16 digits of the key's id and 8 of the device's in the author field: 26 more bytes | A header field changes every reader of edits. A person id was built first, and could not show that the key was invalid. |
+| How listings show it | One label from `People.formatAuthor` when the reply is written. Caches hold the author field. | A structured field in each of about ten replies. `Edit.getAuthor` was built first, and knew no statements. |
 | A person's token | The directory's token and a secret, so `AccessGuard` has no state | A second header, which existing scripts could not send |
 | What a sign-in file holds | The token's hash, signed by the person's key | A plain hash, which a colleague on the same account could write |
-| Two publishers cancel each other | Both cancellations count | Requiring a cancellation to be valid makes validity cyclic. |
+| Two keys cancel each other | Both are cancelled, and listed as disputed | Counting every authentic cancellation was built first; see below. |
 | A statement that a demotion invalidates | It is issued again. | A signed confirmation, which approvals will need |
+
+## Seven wrong answers in the first version
+
+A test with two peers and a partition found them. Four had one cause: an invalid statement was either wholly ignored or, if a cancellation, wholly obeyed.
+
+| Wrong answer | Remedy | Rejected |
+| --- | --- | --- |
+| A removal was void after its signer's concurrent demotion. | An invalid grant still removes roles, until the next grant. | Only listing it lets a leaver edit. The price: a demoted offline publisher can suspend authors, visibly and reversibly. |
+| A demoted publisher's cancellations counted. | Only a valid one counts, and any other is listed. Cycles are cut by evaluating to depth 8, as in an alternating fixpoint. | A global fixpoint verifies every cancellation at the first save. Two fixed levels let a cancelled key of a publisher go on cancelling. |
+| An edit under an invalid code stayed verified. | The label depends on the key's validity. Such an edit had also counted as the named person's own, so Changes hid it from them. | Also doubting the unseen edits of a *cancelled* key needs a version in each cancellation, and an exposed key's earlier edits are no safer. |
+| A cancelled spare cancelled another. | A spare cancels only itself and its descendants. | Disputing both locks everyone out if the original is lost, which is what spares are for. The price: a stolen spare without a copy needs an ancestor. |
+| A publisher kept a code across its person's promotion. | A promotion cancels all codes and keys. A publisher's credential must lead to an administrator through no other person. | The cancellation alone misses a code that is issued concurrently. |
+| A passphrase reset only deleted the key's file. | The code signs a cancellation. | |
+| Lookalike names | ICU4J's skeletons, for a jar of 14.7 MB | The JDK has scripts but no confusables, so it misses an all-Cyrillic "Рое" and "BiII". |
+| A reload lost a pending sign-out. | It is in `localStorage`, and any tab finishes it once no stored queue has the token. | Ending the token at once refuses the queued text. |
+
+Comments and approvals can be further kinds of `Claim`, stored with their section: authenticity and validity look up only a statement's signer and grants,
+so they apply to a statement outside the set. A cancellation or demotion must then also retain those statements.
 
 ## Cost
 
@@ -31,8 +49,8 @@ Medians in ms, including a Python client:
 | Page read, no people | 0.68 | 0.60 | 0.84 |
 | Page read, 300 people | 0.68 | 0.71 | 0.85 |
 
-So a save is 8 to 26% slower, which misses the goal of a tenth. The likely cause, not profiled, is that `Authorizer` lists the root's statements for each save.
-Approvals and comments must not go on the root. Heals and joins were not measured.
+So a save is 8 to 26% slower, which misses the goal of a tenth. The likely cause, not profiled, was that `Authorizer` listed the root's statements for each save. It now only counts them, which has not been measured.
+Approvals and comments must not go on the root, since each new statement rebuilds `People`. Heals and joins were not measured.
 
 At 300 people, adding one takes 18 ms, an enrolment 0.22 s and the first listing 0.35 s. An administrator's code has 688 characters.
 

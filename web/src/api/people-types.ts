@@ -18,6 +18,7 @@ export interface Credential {
   id: string;
   kind: "admin_key" | "code" | "key";
   status: "active" | "cancelled" | "invalid";
+  hasDisputedCancellation: boolean;
   timeMillis: number;
   /** Null for an administrator. */
   issuer: string | null;
@@ -27,6 +28,7 @@ export interface Credential {
 
 export interface ListedPerson extends Person {
   hasConcurrentGrants: boolean;
+  hasDisputedGrant: boolean;
   isEnrolledHere: boolean;
   credentials: Credential[];
 }

@@ -2,11 +2,15 @@ import { computed, signal } from "@preact/signals";
 import type { ApiClient } from "../api/client";
 import type { EventStream } from "../api/events";
 import type { Role, SignInState } from "../api/people-types";
-import { RefreshLoop, retryUntilAnswered } from "../scheduling";
+import { isTokenQueued } from "../page/sync/tab-queues";
+import { RefreshLoop, retryUntilAnswered, sleep } from "../scheduling";
 import { PERSONAL_TOKEN_KEY, preferences } from "./preferences";
 import { authorContext } from "./wording";
 
 const REFRESH_INTERVAL_MILLIS = 1000;
+const QUEUE_POLL_INTERVAL_MILLIS = 250;
+/** Followed by a token, the storage key of a sign-out that the peer has not confirmed. */
+const SIGN_OUT_PREFIX = "keel.pendingSignOut.";
 
 /** Who uses this browser: a signed-in person, or a typed name in a manual without people. */
 export class Account {
@@ -32,7 +36,9 @@ export class Account {
     });
     addEventListener("storage", ({ key, newValue }) => {
       if (key === PERSONAL_TOKEN_KEY) preferences.personalToken.value = newValue ?? "";
+      if (newValue !== null) this.resumeSignOut(key);
     });
+    for (const key of Object.keys(localStorage)) this.resumeSignOut(key);
     events.subscribe({
       // An edit of statements changes no node.
       onEdit: ({ changes }) => {
@@ -60,12 +66,29 @@ export class Account {
     const personalToken = preferences.personalToken.value;
     preferences.personalToken.value = token;
     this.state.value = { isRequired: true };
-    if (personalToken.startsWith(this.api.token)) {
-      void this.waitUntilSaved().then(() =>
-        retryUntilAnswered(() => this.api.requestJson("POST", "/sign-out", { personalToken })),
-      );
+    if (personalToken !== "") {
+      void this.finishSignOut(personalToken);
+      try {
+        localStorage.setItem(SIGN_OUT_PREFIX + personalToken, "");
+      } catch (error) {
+        console.warn("The storage is full, so the sign-out does not survive a reload.", error);
+      }
     }
     if (token !== "") await this.readState();
+  }
+
+  private resumeSignOut(storageKey: string | null): void {
+    if (storageKey?.startsWith(SIGN_OUT_PREFIX))
+      void this.finishSignOut(storageKey.slice(SIGN_OUT_PREFIX.length));
+  }
+
+  /** Any tab may run it, and several at once. */
+  private async finishSignOut(personalToken: string): Promise<void> {
+    await this.waitUntilSaved();
+    while (isTokenQueued(personalToken)) await sleep(QUEUE_POLL_INTERVAL_MILLIS);
+    if (personalToken.startsWith(this.api.token))
+      await retryUntilAnswered(() => this.api.requestJson("POST", "/sign-out", { personalToken }));
+    localStorage.removeItem(SIGN_OUT_PREFIX + personalToken);
   }
 
   private async readState(): Promise<void> {

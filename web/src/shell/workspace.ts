@@ -67,7 +67,7 @@ export class Workspace {
     status: PeerStatus,
   ) {
     this.events = new EventStream(api);
-    this.account = new Account(api, this.events, () => this.page!.waitUntilSaved());
+    this.account = new Account(api, this.events, async () => this.page?.waitUntilSaved());
     this.bases = new CommandBases(api, this.events);
     this.monitor = new PeerMonitor(api, this.events, status, {
       onNewLink: () => this.presence.announce(),

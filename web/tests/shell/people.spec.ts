@@ -97,6 +97,37 @@ test("queued text keeps its author after another person signs in", async ({
   ]);
 });
 
+for (const interruption of ["a reload", "closing its tab"]) {
+  test(`a sign-out with queued text ends the token after ${interruption}`, async ({
+    startPeers,
+    openEditor,
+  }) => {
+    const [peer] = await startPeers(SMALL_MANUAL, 1);
+    const node = await peer.findNodeId(TEXT);
+    const ada = await postAsAdministrator(peer, "/people", { name: "Ada", roles: ["author"] });
+    const page = await openEditor(peer, null, node);
+    await enrolPerson(page, ada.code);
+    const personalToken = await page.evaluate(() => localStorage.getItem("keel.personalToken")!);
+    const readSignIn = () => peer.api.requestJson("GET", "/sign-in", { personalToken });
+    expect(await readSignIn()).toMatchObject({ person: { name: "Ada" } });
+    const context = page.context();
+    await context.route("**/api/v1/edits", (route) => route.abort());
+    await appendText(page, "aaa");
+    await page.getByRole("button", { name: "Sign out" }).click();
+    page.on("dialog", (dialog) => void dialog.accept());
+    if (interruption === "a reload") {
+      await page.reload();
+    } else {
+      await (await context.newPage()).goto(page.url());
+      await page.close();
+    }
+    await context.unroute("**/api/v1/edits");
+
+    await expect.poll(readSignIn).toEqual({ isRequired: true });
+    expect((await peer.api.getNode(node)).text).toBe(`${TEXT}aaa`);
+  });
+}
+
 test("text that a demotion refuses is shown, and the page becomes read-only", async ({
   startPeers,
   openEditor,

@@ -12,6 +12,7 @@ type Device = Pick<PeerStatus, "manualId" | "deviceId">;
 
 /** If an open tab answers later, both send its intents, under the same idempotency keys. */
 const REPLY_TIMEOUT_MILLIS = 400;
+const KEY_PATTERN = /^keel\.([^.]+)\.(.+)\.page-queue\./;
 
 export function createTabQueue({ manualId, deviceId }: Device): DurableQueue {
   const key = `keel.${manualId}.${deviceId}.page-queue.${createRandomKey()}`;
@@ -28,6 +29,13 @@ export function createTabQueue({ manualId, deviceId }: Device): DurableQueue {
   return queue;
 }
 
+/** Returns whether the stored queue of any tab, open or closed, has an intent with `personalToken`. */
+export function isTokenQueued(personalToken: string): boolean {
+  return Object.keys(localStorage).some(
+    (key) => KEY_PATTERN.test(key) && localStorage.getItem(key)?.includes(personalToken),
+  );
+}
+
 /** Calls `adopt` with the key of each other queue of the manual, as soon as its tab is closed. */
 export function watchClosedQueues(
   device: Device,
@@ -35,7 +43,7 @@ export function watchClosedQueues(
 ): void {
   const watchedKeys = new Set<string>();
   const watchQueue = async (key: string) => {
-    const [, manualId, deviceId] = /^keel\.([^.]+)\.(.+)\.page-queue\./.exec(key) ?? [];
+    const [, manualId, deviceId] = KEY_PATTERN.exec(key) ?? [];
     if (manualId !== device.manualId || watchedKeys.has(key)) return;
     watchedKeys.add(key);
     const run = () => adopt(key, deviceId !== String(device.deviceId));

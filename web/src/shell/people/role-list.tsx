@@ -8,8 +8,9 @@ const CREDENTIAL_NAMES = { admin_key: "Spare administrator key", code: "Code", k
 const STATUS_DESCRIPTIONS = {
   active: "",
   cancelled: ": cancelled",
-  invalid: ": invalid, because its signer was demoted or cancelled meanwhile",
+  invalid: ": invalid, because of a concurrent change of roles or a cancellation",
 };
+const DISPUTED_SIGNER = "a signer who was demoted or cancelled meanwhile";
 
 function SigningButton({
   workspace,
@@ -30,15 +31,19 @@ function CredentialList(props: {
 }) {
   return (
     <ul class="credentials">
-      {props.items.map(({ id, kind, status, timeMillis, issuer, device, deviceName }) => {
+      {props.items.map((credential) => {
+        const { id, kind, status, timeMillis, issuer, device, deviceName } = credential;
         const origin = device
           ? `on ${deviceName} ${device.slice(0, 8)}`
           : `from ${issuer ?? "an administrator"}`;
         const description = `${CREDENTIAL_NAMES[kind]} ${origin}, ${formatTime(timeMillis)}`;
         return (
           <li key={id}>
-            <span class="detail">{description + STATUS_DESCRIPTIONS[status]}</span>
-            {status === "active" && (
+            <span class="detail">
+              {description + STATUS_DESCRIPTIONS[status]}
+              {credential.hasDisputedCancellation && ` (disputed: cancelled by ${DISPUTED_SIGNER})`}
+            </span>
+            {(status === "active" || credential.hasDisputedCancellation) && (
               <SigningButton
                 workspace={props.workspace}
                 label="Cancel…"
@@ -65,6 +70,10 @@ function PersonDetails({ workspace, person }: { workspace: Workspace; person: Li
         <span class="detail">
           {person.roles.join(", ") || "no role"}
           {person.hasConcurrentGrants && " (common to concurrent grants)"}
+          {person.hasDisputedGrant && ` (disputed: changed by ${DISPUTED_SIGNER})`}
+          {person.credentials.some(
+            (each) => each.status === "active" && each.hasDisputedCancellation,
+          ) && " (has a disputed cancellation)"}
         </span>
       </summary>
       <CredentialList
@@ -76,7 +85,7 @@ function PersonDetails({ workspace, person }: { workspace: Workspace; person: Li
         workspace={workspace}
         label="Change…"
         title={`Change ${person.name}`}
-        explanation="A person without a role cannot sign in. Their earlier edits stay."
+        explanation="A person without a role cannot sign in. Their earlier edits stay. A new publisher gets a new code, and must enrol again."
         path={`/people/${person.id}/grants`}
         needsAdministrator={isPublisher}
         grant={person}

@@ -63,13 +63,16 @@ final class PeopleCommand {
         roles.add(reply.getText(person + "/roles/" + index));
       }
       output.writeLine(
-          "%s  %s: %s%s"
+          "%s  %s: %s%s%s"
               .formatted(
                   reply.getText(person + "/id"),
                   reply.getText(person + "/name"),
                   roles,
                   reply.isTrue(person + "/hasConcurrentGrants")
                       ? " (common to concurrent grants)"
+                      : "",
+                  reply.isTrue(person + "/hasDisputedGrant")
+                      ? " (disputed: changed by a signer who was demoted or cancelled meanwhile)"
                       : ""));
       printCredentials(output, reply, person + "/credentials");
     }
@@ -95,7 +98,12 @@ final class PeopleCommand {
         .writeLine(signer.postSigned("/people", encodeGrant(name, roles)).getText("/code"));
   }
 
-  @Command(name = "change", description = "Replace the roles or the name of a person.")
+  @Command(
+      name = "change",
+      description = {
+        "Replace the roles or the name of a person.",
+        "A promotion to publisher cancels their codes and keys, and prints a new code."
+      })
   void replaceGrant(
       @Mixin SignerOptions signer,
       @Option(names = "--roles", paramLabel = "ROLES", description = ROLES + "; or none.")
@@ -107,7 +115,11 @@ final class PeopleCommand {
     if (name == null && roles == null) {
       throw new IOException("expected --roles or --name");
     }
-    signer.postSigned(signer.findPersonPath(person) + "/grants", encodeGrant(name, roles));
+    JsonValues reply =
+        signer.postSigned(signer.findPersonPath(person) + "/grants", encodeGrant(name, roles));
+    if (reply.hasValue("/code")) {
+      new StandardOutput().writeLine(reply.getText("/code"));
+    }
   }
 
   @Command(
@@ -166,13 +178,16 @@ final class PeopleCommand {
                       ? reply.getText(each + "/issuer")
                       : "an administrator");
       output.writeLine(
-          "  %s  %-4s  %-9s  %s  %s"
+          "  %s  %-4s  %-9s  %s  %s%s"
               .formatted(
                   reply.getText(each + "/id"),
                   reply.getText(each + "/kind"),
                   reply.getText(each + "/status"),
                   Instant.ofEpochSecond(reply.getNumber(each + "/timeMillis") / 1000),
-                  origin));
+                  origin,
+                  reply.isTrue(each + "/hasDisputedCancellation")
+                      ? " (disputed: cancelled by a signer who was demoted or cancelled meanwhile)"
+                      : ""));
     }
   }
 }

@@ -16,6 +16,7 @@ import keel.formats.json.Json;
 import keel.peer.api.recovery.RecoveryPages;
 import keel.peer.http.HttpException;
 import keel.peer.http.JsonFields;
+import keel.peer.people.People;
 import keel.storage.StoredManual;
 import keel.storage.directory.DataDirectory;
 import org.jspecify.annotations.Nullable;
@@ -225,7 +226,9 @@ final class RecoveryCommands {
   }
 
   private static void printStoredPage(StoredManual manual, PageWriter writer) throws IOException {
-    RecoveryPages pages = new RecoveryPages(manual.document().createSnapshot(), manual.edits());
+    RecoveryPages pages =
+        new RecoveryPages(
+            manual.document().createSnapshot(), manual.edits(), People.readFrom(manual));
     try {
       printJson(
           new ByteArrayInputStream(JsonFields.encodeObject(json -> writer.writePage(json, pages))));

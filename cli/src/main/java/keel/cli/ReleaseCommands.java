@@ -16,6 +16,7 @@ import keel.peer.http.JsonFields;
 import keel.peer.past.SelectedState;
 import keel.peer.past.StateReader;
 import keel.peer.past.StateSelector;
+import keel.peer.people.People;
 import keel.storage.StoredManual;
 import keel.storage.directory.DataDirectory;
 import keel.storage.past.History;
@@ -108,7 +109,7 @@ final class ReleaseCommands {
               + PeerQuery.formatParameter("cursor", cursor)
               + PeerQuery.formatParameter("node", node)
               + states.formatParameters(),
-          (json, reader, history) ->
+          (json, reader, history, _) ->
               new ComparisonPage(cursor, limit)
                   .writeFields(
                       json,
@@ -127,7 +128,8 @@ final class ReleaseCommands {
 
   /** Writes a reply from the files of a stopped peer. */
   private interface StoredReply {
-    void writeFields(JsonGenerator json, StateReader reader, History history) throws IOException;
+    void writeFields(JsonGenerator json, StateReader reader, History history, People people)
+        throws IOException;
   }
 
   private static int printReply(Path directory, String path, StoredReply reply)
@@ -144,7 +146,10 @@ final class ReleaseCommands {
                   JsonFields.encodeObject(
                       json ->
                           reply.writeFields(
-                              json, StateReader.createReadOnly(directory), history))));
+                              json,
+                              StateReader.createReadOnly(directory),
+                              history,
+                              People.readFrom(manual)))));
         });
     return ExitCode.OK;
   }

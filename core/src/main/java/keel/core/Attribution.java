@@ -3,12 +3,12 @@ package keel.core;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Who made an edit. Without {@code personId}, {@code name} is whatever its client sent.
+ * Who made an edit. Without {@code keyId}, {@code name} is whatever its client sent.
  *
- * @param personId the signed-in person, which only the peer can set
+ * @param keyId names the key of the signed-in person, and so that person; only the peer can set it
  * @param deviceId the start of the id of the device on which that person was signed in
  */
-public record Attribution(String name, @Nullable String personId, String deviceId) {
+public record Attribution(String name, @Nullable String keyId, String deviceId) {
   private static final String SEPARATOR = "\u001f";
 
   /** Reverses {@link #encode}. Any other text is an unverified name. */
@@ -21,7 +21,7 @@ public record Attribution(String name, @Nullable String personId, String deviceI
 
   /** Returns the author field of an edit. */
   public String encode() {
-    return personId == null ? name : String.join(SEPARATOR, name, personId, deviceId);
+    return keyId == null ? name : String.join(SEPARATOR, name, keyId, deviceId);
   }
 
   /** Returns the author field for a {@code name} from a request, which never parses as verified. */
@@ -29,10 +29,15 @@ public record Attribution(String name, @Nullable String personId, String deviceI
     return name.replace(SEPARATOR, " ");
   }
 
+  /** Returns the name for a text that is written once, and so cannot say that it is verified. */
+  public String formatName() {
+    return keyId != null ? name : formatLabel(/* isKeyValid= */ false);
+  }
+
   /** Returns the text that listings show. No unverified name gives that of a verified person. */
-  public String formatLabel() {
-    if (personId != null) {
-      return name + " (verified on " + deviceId + ")";
+  public String formatLabel(boolean isKeyValid) {
+    if (keyId != null) {
+      return name + (isKeyValid ? " (verified on " + deviceId + ")" : " (unverified)");
     }
     return name.contains("(verified") ? name + " (unverified)" : name;
   }

@@ -79,11 +79,6 @@ public record Edit(
     return new Id(site, lastCounter);
   }
 
-  /** Returns the author as listings show it. */
-  public String getAuthor() {
-    return getAttribution().formatLabel();
-  }
-
   public Attribution getAttribution() {
     return Attribution.parse(getEncodedAuthor());
   }

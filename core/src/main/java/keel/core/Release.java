@@ -11,7 +11,7 @@ package keel.core;
 public record Release(
     Id id,
     String name,
-    String author,
+    String encodedAuthor,
     long timeMillis,
     long versionDigest,
     String sha256,

@@ -325,7 +325,8 @@ public final class Peer implements AutoCloseable {
   private Router startReplica(Replica opened, PeerNetwork links) {
     opened.addListener(observer);
     scheduleMaintenance(opened);
-    EventStream stream = new EventStream(threads.getEventLoop(), opened);
+    Authorizer authorizer = new Authorizer(opened, new DataDirectory(options.dataDirectory()));
+    EventStream stream = new EventStream(threads.getEventLoop(), opened, authorizer::getPeople);
     events = stream;
     EditMetrics editMetrics = new EditMetrics();
     opened.addListener(editMetrics);
@@ -336,7 +337,7 @@ public final class Peer implements AutoCloseable {
         new ApiContext(
             opened,
             links,
-            new Authorizer(opened, new DataDirectory(options.dataDirectory())),
+            authorizer,
             links.attachReplica(opened, states),
             states,
             stream,

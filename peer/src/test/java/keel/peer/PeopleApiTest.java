@@ -3,41 +3,11 @@ package keel.peer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.net.http.HttpRequest;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import keel.core.NodeContent;
-import keel.formats.importer.ImportedManual;
-import keel.peer.access.AdminKey;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
-class PeopleApiTest {
-  private static final String PASSPHRASE = "correct horse";
-  private static final String INSERT =
-      "{'author':'Mallory','operations':[{'op':'insert','parent':'root','node':{'type':'para','text':'45 Nm'}}]}";
-
-  @TempDir Path directory;
-  private final AdminKey adminKey = AdminKey.generate();
-  private PeerFixture peer;
-
-  @BeforeEach
-  void startPeer() throws Exception {
-    Manuals.createManual(
-        directory.resolve("first"),
-        new ImportedManual(NodeContent.of("book", "Manual", "")),
-        adminKey);
-    peer = PeerFixture.startPeer(directory.resolve("first"), null);
-  }
-
-  @AfterEach
-  void stopPeer() {
-    peer.close();
-  }
-
+class PeopleApiTest extends PeopleFixture {
   @Test
   void directoryTokenChangesNothingOnceThereIsAGrant() throws Exception {
     JsonNode inserted = peer.sendPost("/edits", INSERT).getJson();
@@ -103,6 +73,31 @@ class PeopleApiTest {
   }
 
   @Test
+  void nameThatLooksLikeAnotherIsRefused() throws Exception {
+    for (String name : List.of("Ada", "Poe", "Bill", "Åda", "Ада", "李明")) {
+      addPerson(name, "author");
+    }
+    for (String name :
+        List.of(
+            "Ada\\ufe0f",
+            "Ada\\u3164",
+            "Ada \\u2800",
+            "A\\u034fda",
+            "\\u0410da",
+            "\\u0391DA",
+            "\\uff21da",
+            "\\u0420\\u043e\\u0435",
+            "\\u0412ill",
+            "BiII",
+            "BILL")) {
+      peer.sendPost(
+              "/people",
+              "{'name':'%s','roles':[],'adminKey':'%s'}".formatted(name, adminKey.encode()))
+          .assertError(409, "access_refused", "is that of person");
+    }
+  }
+
+  @Test
   void codeResetsThePassphraseAndEndsEarlierSignIns() throws Exception {
     JsonNode person = addPerson("Ada", "author");
     String token = enrolPerson(peer, person);
@@ -147,31 +142,5 @@ class PeopleApiTest {
       assertThat(peer.getExport("manual")).contains("45 Nm");
       postAs(second, token, "/edits", INSERT).assertError(403, "role_required", "author");
     }
-  }
-
-  private JsonNode addPerson(String name, String role) throws Exception {
-    return peer.sendPost(
-            "/people",
-            "{'name':'%s','roles':['%s'],'adminKey':'%s'}".formatted(name, role, adminKey.encode()))
-        .getJson();
-  }
-
-  private static String enrolPerson(PeerFixture target, JsonNode person) throws Exception {
-    return target
-        .sendPost(
-            "/enrolments",
-            "{'code':%s,'passphrase':'%s'}".formatted(person.get("code"), PASSPHRASE))
-        .getJson()
-        .get("token")
-        .asText();
-  }
-
-  private static PeerFixture.Reply postAs(
-      PeerFixture target, String token, String path, String body) throws Exception {
-    return target.sendRequest(
-        target
-            .createRequest(path)
-            .setHeader("Authorization", "Bearer " + token)
-            .POST(HttpRequest.BodyPublishers.ofString(body.replace('\'', '"'))));
   }
 }

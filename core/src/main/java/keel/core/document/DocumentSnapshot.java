@@ -27,6 +27,7 @@ import keel.core.codec.EncodedComposition;
 import keel.core.conflict.ChoiceConflicts;
 import keel.core.history.ChangeFinder;
 import keel.core.history.ChangeHistory;
+import keel.core.history.ChangeReader;
 import keel.core.history.ComparedState;
 import keel.core.history.ConflictBase;
 import keel.core.history.EditReader;
@@ -254,7 +255,7 @@ public final class DocumentSnapshot extends StateView {
     return new ChangeHistory(toComparedState(), ids, edits, hasGaps);
   }
 
-  public PastTree createPastTree(ReadMark mark, String reader, EditReader edits) {
+  public PastTree createPastTree(ReadMark mark, ChangeReader reader, EditReader edits) {
     return new PastTree(toComparedState(), mark, reader, edits);
   }
 

@@ -44,7 +44,7 @@ public final class ChangeHistory {
    * Returns what {@code node} has now and lacked at {@code mark}. A reader knows their own edits
    * too, up to the first unread one by another author.
    */
-  public List<Change> listUnreadChanges(Id node, ReadMark mark, String reader) {
+  public List<Change> listUnreadChanges(Id node, ReadMark mark, ChangeReader reader) {
     LongSet component = steps.findComponent(node);
     PastTree tree = getPastTree(mark, reader);
     if (component == null || !component.longStream().allMatch(tree::hasCompletePath)) {
@@ -57,7 +57,7 @@ public final class ChangeHistory {
             replayed -> resolveInTree(replayed, tree),
             edit -> {
               boolean isRead = mark.version().contains(edit.getId());
-              hasUnreadEdit[0] |= !isRead && !edit.getAttribution().name().equals(reader);
+              hasUnreadEdit[0] |= !isRead && !reader.isAuthorOf(edit);
               return isRead || !hasUnreadEdit[0];
             });
     List<Change> changes = ChangeFinder.listChanges(before, current, List.of(node));
@@ -79,7 +79,7 @@ public final class ChangeHistory {
     return state.isVisible() ? Change.Kind.RESTORED : Change.Kind.DELETED;
   }
 
-  private PastTree getPastTree(ReadMark mark, String reader) {
+  private PastTree getPastTree(ReadMark mark, ChangeReader reader) {
     if (pastTree == null || !pastTree.mark.equals(mark) || !pastTree.reader.equals(reader)) {
       pastTree = new PastTree(current, mark, reader, edits);
       pastTree.loadEntries(

@@ -127,7 +127,7 @@ public final class NodeHistory {
     latest =
         new NodeVersion(
             edit.getId(),
-            edit.getAuthor(),
+            edit.getEncodedAuthor(),
             edit.wallClockMillis(),
             changes,
             label,
@@ -168,7 +168,7 @@ public final class NodeHistory {
             id,
             new NodeVersion(
                 edit.getId(),
-                edit.getAuthor(),
+                edit.getEncodedAuthor(),
                 edit.wallClockMillis(),
                 Set.of(isNew ? Change.CREATED : Change.TEXT),
                 NodeViews.getLabel(host),

@@ -19,7 +19,7 @@ import keel.core.state.Text;
  */
 public record NodeVersion(
     Id edit,
-    String author,
+    String encodedAuthor,
     long wallClockMillis,
     Set<Change> changes,
     String label,

@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PastTree extends NodeSource {
   final ReadMark mark;
-  final String reader;
+  final ChangeReader reader;
   private final ComparedState current;
   private final EditReader edits;
   private final Long2ObjectMap<Long2ObjectMap<Entry>> entriesByNode =
@@ -47,7 +47,7 @@ public final class PastTree extends NodeSource {
   /** The nodes that have lost an entry whose insertion is in a history gap. */
   private final LongSet incompleteIds = new LongOpenHashSet();
 
-  public PastTree(ComparedState current, ReadMark mark, String reader, EditReader edits) {
+  public PastTree(ComparedState current, ReadMark mark, ChangeReader reader, EditReader edits) {
     super(current.nodes());
     this.current = current;
     this.mark = mark;
@@ -220,8 +220,7 @@ public final class PastTree extends NodeSource {
     private final Long2ObjectMap<LongSet> insertedIdsByNode;
 
     Recorder(Edit edit, Long2ObjectMap<LongSet> insertedIdsByNode) {
-      isKnown =
-          mark.version().contains(edit.getId()) || edit.getAttribution().name().equals(reader);
+      isKnown = mark.version().contains(edit.getId()) || reader.isAuthorOf(edit);
       this.insertedIdsByNode = insertedIdsByNode;
     }
 

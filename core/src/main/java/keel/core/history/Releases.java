@@ -34,7 +34,7 @@ public final class Releases {
                     new Release(
                         sites.unpack(marker.id()),
                         marker.name(),
-                        Attribution.parse(marker.author()).formatLabel(),
+                        marker.author(),
                         marker.timeMillis(),
                         marker.versionDigest(),
                         marker.sha256(),
@@ -147,7 +147,8 @@ public final class Releases {
   }
 
   private static String describeOrigin(Release release) {
-    String author = release.author().isEmpty() ? "" : release.author() + ", ";
+    String name = Attribution.parse(release.encodedAuthor()).formatName();
+    String author = name.isEmpty() ? "" : name + ", ";
     return release.id() + " (" + author + Instant.ofEpochMilli(release.timeMillis()) + ")";
   }
 

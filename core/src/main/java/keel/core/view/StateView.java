@@ -289,6 +289,10 @@ public abstract class StateView implements DocumentView {
     return new Releases(lookUp(getRootId()), header.sites);
   }
 
+  public final int countStatements() {
+    return lookUp(getRootId()).getList(EntryKind.STATEMENT).size();
+  }
+
   /** Returns the signed statements of the manual. */
   public final List<String> listStatements() {
     return lookUp(getRootId()).<Entry.Statement>getList(EntryKind.STATEMENT).stream()

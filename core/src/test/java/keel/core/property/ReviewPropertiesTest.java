@@ -23,6 +23,7 @@ import keel.core.document.Document;
 import keel.core.document.DocumentSnapshot;
 import keel.core.document.NodeSearch;
 import keel.core.history.ChangeHistory;
+import keel.core.history.ChangeReader;
 import keel.core.history.EditReader;
 import keel.core.history.EditSubjects;
 import keel.core.history.HistoryCheck;
@@ -156,7 +157,9 @@ class ReviewPropertiesTest {
     for (Change change : after.listChangesSince(before, nodes)) {
       if (!change.before().equals(change.after()) && visible.contains(change.node())) {
         changeCount++;
-        assertThat(changes.listUnreadChanges(change.node(), before.createReadMark(), "reader"))
+        assertThat(
+                changes.listUnreadChanges(
+                    change.node(), before.createReadMark(), new ChangeReader("reader")))
             .contains(change);
       }
     }
@@ -246,8 +249,8 @@ class ReviewPropertiesTest {
         .forEach(edit -> affected.addAll(EditedNodes.list(edit)));
     listReplayableNodes(snapshot, stored).forEach(affected::remove);
     for (Id node : nodes) {
-      List<Change> changes = actual.listUnreadChanges(node, read, "reader");
-      List<Change> complete = expected.listUnreadChanges(node, read, "reader");
+      List<Change> changes = actual.listUnreadChanges(node, read, new ChangeReader("reader"));
+      List<Change> complete = expected.listUnreadChanges(node, read, new ChangeReader("reader"));
       Change unknown = new Change(node, Change.Kind.UNKNOWN, null, "", "", null);
       assertThat(complete).doesNotContain(unknown);
       assertThat(changes).isIn(complete, List.of(unknown));
@@ -270,7 +273,7 @@ class ReviewPropertiesTest {
         };
     ChangeHistory history = snapshot.readChangeHistory(List.of(node), reader, false);
     Set<Id> required = new HashSet<>(requested);
-    history.listUnreadChanges(node, read, "reader"); // Requests the ancestors.
+    history.listUnreadChanges(node, read, new ChangeReader("reader")); // Requests the ancestors.
     edits.stream()
         .filter(edit -> !read.version().contains(edit.getId()))
         .flatMap(edit -> EditedNodes.list(edit).stream())
@@ -340,10 +343,13 @@ class ReviewPropertiesTest {
     reported.addAll(subjects.findIndirectChanges(edited, read, snapshot.createReadMark()).keySet());
     EditReader reader = createReader(edits);
     reported.addAll(
-        snapshot.createPastTree(read, "reader", reader).findAffectedParts(holders).keySet());
+        snapshot
+            .createPastTree(read, new ChangeReader("reader"), reader)
+            .findAffectedParts(holders)
+            .keySet());
     ChangeHistory changes = snapshot.readChangeHistory(reported, reader, false);
     return reported.stream()
-        .flatMap(node -> changes.listUnreadChanges(node, read, "reader").stream())
+        .flatMap(node -> changes.listUnreadChanges(node, read, new ChangeReader("reader")).stream())
         .flatMap(
             change ->
                 change.kind() == Change.Kind.SPLIT || change.kind() == Change.Kind.JOINED

@@ -12,6 +12,7 @@ import keel.core.Operation;
 import keel.core.Position;
 import keel.core.document.DocumentSnapshot;
 import keel.core.history.ChangeHistory;
+import keel.core.history.ChangeReader;
 import keel.core.property.Dumps;
 import org.junit.jupiter.api.Test;
 
@@ -139,7 +140,10 @@ class ChangeFinderTest {
             subjects.stream()
                 .flatMap(
                     node ->
-                        history.listUnreadChanges(node, before.createReadMark(), "reader").stream())
+                        history
+                            .listUnreadChanges(
+                                node, before.createReadMark(), new ChangeReader("reader"))
+                            .stream())
                 .distinct())
         .containsExactlyInAnyOrderElementsOf(changes);
   }

@@ -281,7 +281,7 @@ class TextConflictTest {
     List<String> versions = new ArrayList<>();
     for (Edit edit : peer.log) {
       NodeVersion version = history.applyEdit(edit);
-      versions.add(version.author() + ": " + version.text().substring(10, 15));
+      versions.add(version.encodedAuthor() + ": " + version.text().substring(10, 15));
     }
     assertThat(versions).containsExactly("peer0: 50 Nm", "peer1: 55 Nm", "peer2: 60 Nm");
   }

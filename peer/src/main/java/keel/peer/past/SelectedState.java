@@ -6,6 +6,7 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.util.Locale;
+import keel.core.Attribution;
 import keel.core.Release;
 import keel.core.document.DocumentSnapshot;
 import keel.storage.past.PastState;
@@ -36,7 +37,8 @@ public record SelectedState(
   static SelectedState fromRelease(PastState source, Release release) {
     String time =
         TIME_FORMAT.format(Instant.ofEpochMilli(release.timeMillis()).atOffset(ZoneOffset.UTC));
-    String issuer = release.author().isEmpty() ? "" : " by " + release.author();
+    String name = Attribution.parse(release.encodedAuthor()).formatName();
+    String issuer = name.isEmpty() ? "" : " by " + name;
     return new SelectedState(
         source.createSnapshot(),
         source,

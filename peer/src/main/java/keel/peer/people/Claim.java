@@ -26,7 +26,7 @@ public sealed interface Claim {
     /** The order is stored. */
     public enum Kind {
       ADMIN_KEY,
-      /** An enrolment code, which signs the keys of its person. */
+      /** An enrolment code, which signs and cancels the keys of its person. */
       CODE,
       /** A person's key on one computer. */
       KEY

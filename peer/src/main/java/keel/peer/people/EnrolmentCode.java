@@ -1,12 +1,12 @@
 package keel.peer.people;
 
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import keel.core.ByteReader;
 import keel.core.ByteWriter;
 import keel.core.MalformedDataException;
@@ -63,7 +63,8 @@ public record EnrolmentCode(SigningKey key, List<String> statements) {
   }
 
   /**
-   * Creates a key for {@code deviceId}. A grant in {@code held} outranks an older one in the code.
+   * Creates a key for {@code deviceId}, and cancels the person's earlier keys for it. A grant in
+   * {@code held} outranks an older one in the code.
    */
   public Enrolment enrolKey(People held, String deviceId) throws AccessException {
     People people = held.withStatements(statements);
@@ -92,10 +93,23 @@ public record EnrolmentCode(SigningKey key, List<String> statements) {
             Set.of(),
             new Claim.Credential(
                 Claim.Credential.Kind.KEY, newKey.getFingerprint(), person.id(), deviceId));
+    List<Statement> recorded = new ArrayList<>(carried);
+    recorded.add(credential);
+    for (Statement each : people.listCredentials(person.id())) {
+      if (each.getCredential().deviceId().equals(deviceId) && people.isActive(each)) {
+        recorded.add(
+            Statement.signClaim(
+                key,
+                people.getManualId(),
+                code.id(),
+                Set.of(),
+                people.createCancellation(each.id())));
+      }
+    }
     return new Enrolment(
         newKey,
         credential,
-        Stream.concat(carried.stream(), Stream.of(credential))
+        recorded.stream()
             .filter(each -> held.findStatement(each.id()) == null)
             .map(Statement::encoded)
             .toList());

@@ -9,7 +9,6 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import keel.core.InvalidOperationException;
-import keel.core.history.Releases;
 import keel.peer.access.AccessException;
 import keel.peer.access.AdminKey;
 import keel.peer.access.SigningKey;
@@ -66,16 +65,29 @@ public final class Issuer {
   public String addPerson(String name, Set<Role> roles) throws AccessException {
     byte[] idBytes = new byte[PERSON_ID_BYTES];
     new SecureRandom().nextBytes(idBytes);
-    Person person = new Person(HexFormat.of().formatHex(idBytes), "", Set.of(), List.of());
+    Person person =
+        new Person(HexFormat.of().formatHex(idBytes), "", Set.of(), List.of(), List.of());
     signGrant(person, name, roles);
     return person.id();
   }
 
-  /** Replaces the grants of a person. A null {@code name} or {@code roles} stays as it is. */
-  public void replaceGrant(String personId, @Nullable String name, @Nullable Set<Role> roles)
-      throws AccessException {
+  /**
+   * Replaces the grants of a person. A null {@code name} or {@code roles} stays as it is.
+   *
+   * @return the new code after a promotion to publisher, which cancels all earlier codes and keys
+   *     because another publisher may have them; otherwise null
+   */
+  public @Nullable EnrolmentCode replaceGrant(
+      String personId, @Nullable String name, @Nullable Set<Role> roles) throws AccessException {
     Person person = getPerson(personId);
     signGrant(person, name, roles == null ? person.roles() : roles);
+    if (roles == null
+        || !roles.contains(Role.PUBLISHER)
+        || person.roles().contains(Role.PUBLISHER)) {
+      return null;
+    }
+    cancelCredentials(personId, Claim.Credential.Kind.KEY);
+    return issueCode(personId);
   }
 
   /** Cancels the person's earlier codes. The keys that those have enrolled stay valid. */
@@ -85,11 +97,7 @@ public final class Issuer {
     if (person.roles().isEmpty()) {
       throw new AccessException(person.name() + " has no role; grant one first");
     }
-    for (Statement each : people.listCredentials(personId)) {
-      if (each.getCredential().kind() == Claim.Credential.Kind.CODE && people.isActive(each)) {
-        cancelCredential(each.id());
-      }
-    }
+    cancelCredentials(personId, Claim.Credential.Kind.CODE);
     SigningKey codeKey = SigningKey.generate();
     List<Statement> carried = new ArrayList<>(person.grants());
     carried.add(
@@ -116,9 +124,23 @@ public final class Issuer {
       throw new AccessException("no code or key has the id " + credentialId);
     }
     checkCredentialOwner(credential.personId());
-    signClaim(
-        new Claim.Cancellation(
-            credentialId, people.listValidIds(each -> each.signerId().equals(credentialId))));
+    if (!people.mayCancel(signerId, statement)) {
+      throw new AccessException(
+          "a spare key can cancel only itself and the spares that derive from it; sign with the original administrator key or with spare "
+              + credentialId);
+    }
+    signClaim(people.createCancellation(credentialId));
+  }
+
+  /** Includes the inactive credentials that a later statement could activate again. */
+  private void cancelCredentials(String personId, Claim.Credential.Kind kind)
+      throws AccessException {
+    for (Statement each : people.listCredentials(personId)) {
+      if (each.getCredential().kind() == kind
+          && (!people.isCancelled(each) || people.hasDisputedCancellation(each))) {
+        cancelCredential(each.id());
+      }
+    }
   }
 
   private void signGrant(Person person, @Nullable String name, Set<Role> roles)
@@ -141,13 +163,13 @@ public final class Issuer {
             person.id(),
             name == null ? person.name() : checkName(person, name),
             granted,
-            collectIds(person.grants()),
+            collectIds(person.listAllGrants()),
             retainedIds));
   }
 
   /** Returns the normalized {@code name} unless it is malformed or someone else has it. */
   private String checkName(Person person, String name) throws AccessException {
-    String normalized = Releases.normalizeName(name.replaceAll("\\p{Cf}", ""));
+    String normalized = PersonNames.normalizeName(name);
     if (normalized.isEmpty()
         || normalized.length() > MAX_NAME_LENGTH
         || normalized.chars().anyMatch(Character::isISOControl)) {
@@ -157,14 +179,17 @@ public final class Issuer {
               .formatted(normalized.length(), MAX_NAME_LENGTH));
     }
     for (Person other : people.listPeople()) {
-      if (!normalized.equalsIgnoreCase(person.name())
-          && other.name().equalsIgnoreCase(normalized)) {
+      if (!normalized.equals(person.name())
+          && !other.id().equals(person.id())
+          && PersonNames.areConfusable(other.name(), normalized)) {
         throw new AccessException(
             "name \""
                 + normalized
                 + "\" is that of person "
                 + other.id()
-                + "; choose another, or issue a new code for that person");
+                + " (\""
+                + other.name()
+                + "\"), or looks like it; choose another, or issue a new code for that person");
       }
     }
     return normalized;
@@ -202,7 +227,9 @@ public final class Issuer {
   }
 
   private static boolean hasPublisherGrant(Person person) {
-    return person.grants().stream().map(Statement::getGrant).anyMatch(People::appointsPublisher);
+    return person.listAllGrants().stream()
+        .map(Statement::getGrant)
+        .anyMatch(People::appointsPublisher);
   }
 
   private static Set<UUID> collectIds(List<Statement> statements) {

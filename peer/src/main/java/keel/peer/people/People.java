@@ -13,10 +13,13 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import keel.core.Attribution;
+import keel.storage.StoredManual;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,16 +28,27 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A statement is <i>authentic</i> if its signatures lead to the administrator key, and the
  * grants that it names authorize it. No further statement changes that. It is <i>valid</i> unless
- * its signer was cancelled or demoted by someone who did not hold it. Every authentic cancellation
- * counts, so validity has no cyclic definition if two signers cancel each other.
+ * its signer is invalid, or was cancelled or demoted by an effective statement that does not retain
+ * it. A cancellation or demotion is <i>effective</i> unless it is certainly invalid, so two keys
+ * that cancel each other are both cancelled.
  */
 public final class People {
   private static final Comparator<Statement> CHRONOLOGICAL_ORDER =
       Comparator.comparingLong(Statement::timeMillis).thenComparing(Statement::id);
 
+  /**
+   * Bounds the recursion through cancellations of cancellations, which can be cyclic. At depth 0,
+   * each authentic one is effective. An even depth can only underestimate validity, and an odd
+   * depth can only overestimate it, so a cycle or a longer chain never activates a key.
+   */
+  private static final int VALIDITY_DEPTH = 8;
+
+  private record ValidityKey(UUID statementId, int depth) {}
+
   private final UUID manualId;
   private final Map<String, Statement> statementsByEncoding;
   private final Map<UUID, Statement> statementsById = new HashMap<>();
+  private final Map<String, Statement> statementsByShortId = new HashMap<>();
   private final Map<String, List<Statement>> grantsByPerson = new HashMap<>();
   private final Map<String, List<Statement>> credentialsByPerson = new HashMap<>();
   private final Map<UUID, List<Statement>> cancellationsByCredential = new HashMap<>();
@@ -43,7 +57,7 @@ public final class People {
   private final Map<UUID, Boolean> signatureResults;
 
   private final Map<UUID, Boolean> authenticityResults = new ConcurrentHashMap<>();
-  private final Map<UUID, Boolean> validityResults = new ConcurrentHashMap<>();
+  private final Map<ValidityKey, Boolean> validityResults = new ConcurrentHashMap<>();
 
   /** Creates the people of a manual that has no statement. */
   public People(UUID manualId) {
@@ -60,6 +74,7 @@ public final class People {
     for (Statement statement :
         statementsByEncoding.values().stream().sorted(CHRONOLOGICAL_ORDER).toList()) {
       statementsById.put(statement.id(), statement);
+      statementsByShortId.put(statement.getShortId(), statement);
       List<Statement> group =
           switch (statement.claim()) {
             case Claim.Grant grant ->
@@ -72,6 +87,12 @@ public final class People {
           };
       group.add(statement);
     }
+  }
+
+  /** Returns the people of a stopped peer. */
+  public static People readFrom(StoredManual manual) {
+    return new People(manual.manifest().manualId())
+        .withStatements(manual.document().listStatements());
   }
 
   /** Returns the people after adding {@code encodedStatements}. Malformed ones have no effect. */
@@ -111,16 +132,44 @@ public final class People {
     if (authentic.isEmpty()) {
       return null;
     }
-    List<Statement> valid = authentic.stream().filter(this::isValid).toList();
-    List<Statement> current = removeReplaced(valid);
+    List<Statement> current = removeReplaced(authentic.stream().filter(this::isValid).toList());
+    List<Statement> disputed =
+        removeReplaced(authentic).stream().filter(each -> !isValid(each)).toList();
     Set<Role> roles = intersectRoles(current);
+    disputed.forEach(each -> roles.retainAll(each.getGrant().roles()));
     // A publisher's concurrent grant must not remove another publisher.
-    if (intersectRoles(removeReplaced(valid.stream().filter(this::isByAdministrator).toList()))
-        .contains(Role.PUBLISHER)) {
+    if (intersectRoles(listAdministratorGrants(personId)).contains(Role.PUBLISHER)
+        && disputed.stream()
+            .allMatch(each -> !isByAdministrator(each) || appointsPublisher(each.getGrant()))) {
       roles.addAll(List.of(Role.READER, Role.PUBLISHER));
     }
     String name = (current.isEmpty() ? authentic : current).getLast().getGrant().name();
-    return new Person(personId, name, roles, current);
+    return new Person(personId, name, roles, current, disputed);
+  }
+
+  /**
+   * Returns the label that listings show for the author field {@code encodedAuthor}. It is verified
+   * only while the key of the sign-in is valid.
+   */
+  public String formatAuthor(String encodedAuthor) {
+    Attribution attribution = Attribution.parse(encodedAuthor);
+    Statement key =
+        attribution.keyId() == null ? null : statementsByShortId.get(attribution.keyId());
+    return attribution.formatLabel(/* isKeyValid= */ key != null && isValid(key));
+  }
+
+  /** Returns the {@linkplain Statement#getShortId short ids} of the keys that verify no edit. */
+  public Set<String> listInvalidKeyIds() {
+    return credentialsByPerson.values().stream()
+        .flatMap(List::stream)
+        .filter(each -> !isValid(each))
+        .map(Statement::getShortId)
+        .collect(Collectors.toSet());
+  }
+
+  /** Returns the distinct labels for {@code encodedAuthors}. */
+  public List<String> formatAuthors(Collection<String> encodedAuthors) {
+    return encodedAuthors.stream().map(this::formatAuthor).distinct().toList();
   }
 
   /** Returns the authentic credentials of a person, or for "" the spare administrator keys. */
@@ -132,11 +181,62 @@ public final class People {
 
   /** Returns whether {@code credential} may sign now. */
   public boolean isActive(Statement credential) {
-    return isValid(credential) && !isCancelled(credential);
+    return isValid(credential)
+        && !isCancelled(credential)
+        && (isExclusive(credential)
+            || listAdministratorGrants(credential.getCredential().personId()).stream()
+                .noneMatch(each -> appointsPublisher(each.getGrant())));
   }
 
   public boolean isCancelled(Statement credential) {
-    return listCancellations(credential.id()).findAny().isPresent();
+    return listCancellations(credential).anyMatch(each -> isEffective(each, VALIDITY_DEPTH));
+  }
+
+  /** Returns whether {@code credential} has cancellations, of which none is certainly valid. */
+  public boolean hasDisputedCancellation(Statement credential) {
+    List<Statement> cancellations = listCancellations(credential).toList();
+    return !cancellations.isEmpty() && cancellations.stream().noneMatch(this::isValid);
+  }
+
+  /**
+   * Returns whether no other person can have seen the secret of {@code credential} or of its
+   * signers: they all belong to its person or to an administrator. A publisher needs that.
+   */
+  private boolean isExclusive(Statement credential) {
+    String personId = credential.getCredential().personId();
+    return listSignerChain(credential).stream()
+        .allMatch(
+            each ->
+                isAdministratorKey(each.id()) || each.getCredential().personId().equals(personId));
+  }
+
+  /** Returns the authentic {@code credential}, its signer, the signer of that, and so on. */
+  private List<Statement> listSignerChain(Statement credential) {
+    return collectTransitively(Stream.of(credential.id()), each -> Stream.of(each.signerId()));
+  }
+
+  /**
+   * Returns whether the credential {@code signerId} can cancel the authentic {@code credential}. Of
+   * two spare keys, at most one can cancel the other, so they cannot lock each other out.
+   */
+  boolean mayCancel(UUID signerId, Statement credential) {
+    Statement signer = statementsById.get(signerId);
+    if (signer == null) {
+      return true;
+    }
+    Claim.Credential target = credential.getCredential();
+    if (target.kind() == Claim.Credential.Kind.ADMIN_KEY) {
+      return listSignerChain(credential).contains(signer);
+    }
+    return signer.getCredential().kind() != Claim.Credential.Kind.CODE
+        || (target.kind() == Claim.Credential.Kind.KEY
+            && target.personId().equals(signer.getCredential().personId()));
+  }
+
+  /** Returns a cancellation that retains the valid statements of {@code credentialId}. */
+  Claim.Cancellation createCancellation(UUID credentialId) {
+    return new Claim.Cancellation(
+        credentialId, listValidIds(each -> each.signerId().equals(credentialId)));
   }
 
   /** Returns the person who signed the authentic {@code statement}; null for an administrator. */
@@ -146,7 +246,14 @@ public final class People {
   }
 
   boolean isValid(Statement statement) {
-    return getOrCompute(validityResults, statement, this::computeValidity);
+    return isValid(statement, VALIDITY_DEPTH);
+  }
+
+  private boolean isValid(Statement statement, int depth) {
+    return getOrCompute(
+        validityResults,
+        new ValidityKey(statement.id(), depth),
+        () -> computeValidity(statement, depth));
   }
 
   /** Returns the ids of the valid statements that match {@code filter}. */
@@ -179,7 +286,7 @@ public final class People {
 
   private boolean isAuthentic(@Nullable Statement statement) {
     return statement != null
-        && getOrCompute(authenticityResults, statement, this::computeAuthenticity);
+        && getOrCompute(authenticityResults, statement.id(), () -> computeAuthenticity(statement));
   }
 
   private boolean computeAuthenticity(Statement statement) {
@@ -191,24 +298,26 @@ public final class People {
     }
     Statement signer = statementsById.get(statement.signerId());
     if (signer != null
-        && !(signer.claim() instanceof Claim.Credential credential
-            && isAuthorized(credential, statement))) {
+        && !(signer.claim() instanceof Claim.Credential && isAuthorized(signer, statement))) {
       return false;
     }
     UUID fingerprint = signer == null ? manualId : signer.getCredential().fingerprint();
-    return getOrCompute(signatureResults, statement, each -> each.isSignedBy(fingerprint));
+    return getOrCompute(signatureResults, statement.id(), () -> statement.isSignedBy(fingerprint));
   }
 
-  private boolean isAuthorized(Claim.Credential signer, Statement statement) {
-    return switch (signer.kind()) {
+  private boolean isAuthorized(Statement signer, Statement statement) {
+    String personId = signer.getCredential().personId();
+    return switch (signer.getCredential().kind()) {
       case ADMIN_KEY -> true;
       case CODE ->
-          statement.claim() instanceof Claim.Credential key
-              && key.kind() == Claim.Credential.Kind.KEY
-              && key.personId().equals(signer.personId());
+          statement.claim() instanceof Claim.Cancellation
+              || (statement.claim() instanceof Claim.Credential key
+                  && key.kind() == Claim.Credential.Kind.KEY
+                  && key.personId().equals(personId));
       case KEY ->
           !statement.grantIds().isEmpty()
-              && areGrants(statement.grantIds(), signer.personId(), People::appointsPublisher)
+              && areGrants(statement.grantIds(), personId, People::appointsPublisher)
+              && isExclusive(signer)
               && mayPublisherSign(statement.claim());
     };
   }
@@ -234,21 +343,30 @@ public final class People {
                     && condition.test(grant));
   }
 
-  private boolean computeValidity(Statement statement) {
+  private boolean computeValidity(Statement statement, int depth) {
     if (!isAuthentic(statement)) {
       return false;
     }
     Statement signer = statementsById.get(statement.signerId());
     return signer == null
-        || (isValid(signer)
-            && listCancellations(signer.id())
-                .allMatch(each -> each.retainedIds().contains(statement.id()))
+        || (isValid(signer, depth)
+            && listCancellations(signer)
+                .noneMatch(
+                    each ->
+                        !each.id().equals(statement.id())
+                            && !each.getCancellation().retainedIds().contains(statement.id())
+                            && isEffective(each, depth))
             && (signer.getCredential().kind() != Claim.Credential.Kind.KEY
-                || !isExcludedByDemotion(statement, signer.getCredential().personId())));
+                || !isExcludedByDemotion(statement, signer.getCredential().personId(), depth)));
+  }
+
+  /** {@code statement} is a cancellation or a demotion. */
+  private boolean isEffective(Statement statement, int depth) {
+    return depth == 0 ? isAuthentic(statement) : isValid(statement, depth - 1);
   }
 
   /** A demotion has no effect on statements under a grant that has replaced it. */
-  private boolean isExcludedByDemotion(Statement statement, String publisherId) {
+  private boolean isExcludedByDemotion(Statement statement, String publisherId, int depth) {
     List<Statement> earlier = listWithReplaced(statement.grantIds().stream());
     return listGrants(publisherId)
         .anyMatch(
@@ -257,7 +375,7 @@ public final class People {
                     && !appointsPublisher(each.getGrant())
                     && !each.getGrant().retainedIds().contains(statement.id())
                     && !earlier.contains(each)
-                    && isValid(each));
+                    && isEffective(each, depth));
   }
 
   private boolean isByAdministrator(Statement statement) {
@@ -280,12 +398,9 @@ public final class People {
     return grantsByPerson.getOrDefault(personId, List.of()).stream();
   }
 
-  private Stream<Claim.Cancellation> listCancellations(UUID credentialId) {
-    return cancellationsByCredential.getOrDefault(credentialId, List.of()).stream()
-        .filter(
-            each ->
-                isAuthentic(each) && (isByAdministrator(each) || !isAdministratorKey(credentialId)))
-        .map(each -> (Claim.Cancellation) each.claim());
+  private Stream<Statement> listCancellations(Statement credential) {
+    return cancellationsByCredential.getOrDefault(credential.id(), List.of()).stream()
+        .filter(each -> isAuthentic(each) && mayCancel(each.signerId(), credential));
   }
 
   private List<Statement> removeReplaced(List<Statement> grants) {
@@ -317,13 +432,13 @@ public final class People {
     return roles;
   }
 
-  /** Unlike {@link Map#computeIfAbsent}, it allows {@code predicate} to use {@code results}. */
-  private static boolean getOrCompute(
-      Map<UUID, Boolean> results, Statement statement, Predicate<Statement> predicate) {
-    Boolean result = results.get(statement.id());
+  /** Unlike {@link Map#computeIfAbsent}, it allows {@code supplier} to use {@code results}. */
+  private static <K> boolean getOrCompute(
+      Map<K, Boolean> results, K key, BooleanSupplier supplier) {
+    Boolean result = results.get(key);
     if (result == null) {
-      result = predicate.test(statement);
-      results.put(statement.id(), result);
+      result = supplier.getAsBoolean();
+      results.put(key, result);
     }
     return result;
   }

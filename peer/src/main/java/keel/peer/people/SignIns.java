@@ -49,11 +49,6 @@ public final class SignIns {
     credentialsBySecret.remove(secret);
   }
 
-  /** Call it after deleting a key file, which ends the sign-ins with that key. */
-  public void clearCache() {
-    credentialsBySecret.clear();
-  }
-
   private @Nullable Statement readCredential(People people, String fileName) {
     byte[] file = directory.readSideFile(fileName);
     if (file == null) {
@@ -68,7 +63,6 @@ public final class SignIns {
       return statement != null
               && statement.claim() instanceof Claim.Credential key
               && key.kind() == Claim.Credential.Kind.KEY
-              && new KeyFiles(directory).listCredentialIds().contains(statement.id())
               && SigningKey.verifyMessage(key.fingerprint(), file)
           ? statement
           : null;

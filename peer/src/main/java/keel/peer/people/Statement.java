@@ -1,6 +1,7 @@
 package keel.peer.people;
 
 import java.util.Base64;
+import java.util.HexFormat;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
@@ -72,6 +73,16 @@ public record Statement(
     } catch (MalformedDataException e) {
       return false;
     }
+  }
+
+  /** Returns the first 64 bits of the id, by which an edit names the key of its sign-in. */
+  public String getShortId() {
+    return HexFormat.of().toHexDigits(id.getMostSignificantBits());
+  }
+
+  /** The claim must be a cancellation. */
+  Claim.Cancellation getCancellation() {
+    return (Claim.Cancellation) claim;
   }
 
   /** The claim must be a grant. */

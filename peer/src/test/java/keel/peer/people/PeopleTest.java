@@ -54,20 +54,22 @@ class PeopleTest {
     }
 
     EnrolmentCode.Enrolment enrolKey(EnrolmentCode code) throws AccessException {
-      EnrolmentCode.Enrolment enrolment = code.enrolKey(people, "0123456789");
+      EnrolmentCode.Enrolment enrolment = code.enrolKey(people, UUID.randomUUID().toString());
       addAll(enrolment.statements());
       return enrolment;
     }
 
-    void setRoles(EnrolmentCode.Enrolment publisher, String name, Set<Role> roles)
+    /** Returns the code of a promotion, or null. */
+    EnrolmentCode setRoles(EnrolmentCode.Enrolment publisher, String name, Set<Role> roles)
         throws AccessException {
       Issuer issuer = createIssuer(publisher);
-      issuer.replaceGrant(getPerson(name).id(), null, roles);
+      EnrolmentCode code = issuer.replaceGrant(getPerson(name).id(), null, roles);
       addAll(issuer.listStatements());
+      return code;
     }
 
-    void cancelCredential(UUID id) throws AccessException {
-      Issuer issuer = createIssuer(null);
+    void cancelCredential(EnrolmentCode.Enrolment publisher, UUID id) throws AccessException {
+      Issuer issuer = createIssuer(publisher);
       issuer.cancelCredential(id);
       addAll(issuer.listStatements());
     }
@@ -118,7 +120,7 @@ class PeopleTest {
     Site offline = site.createCopy();
     site.setRoles(null, "Ada", AUTHOR);
     var lateKey = offline.enrolKey(offline.addPerson(publisher, "Later", AUTHOR));
-    site.addAll(offline.statements).setRoles(null, "Ada", PUBLISHER);
+    publisher = site.enrolKey(site.addAll(offline.statements).setRoles(null, "Ada", PUBLISHER));
 
     assertThat(site.getPerson("Earlier").roles()).isEqualTo(AUTHOR);
     assertThat(site.getPerson("Later").roles()).isEmpty();
@@ -132,7 +134,7 @@ class PeopleTest {
     EnrolmentCode code = site.addPerson(null, "Ben", AUTHOR);
     var known = site.enrolKey(code);
     var unknown = site.createCopy().enrolKey(code);
-    site.cancelCredential(known.credential().signerId());
+    site.cancelCredential(null, known.credential().signerId());
     site.addAll(unknown.statements());
 
     assertThat(site.people.isActive(known.credential())).isTrue();
@@ -211,11 +213,56 @@ class PeopleTest {
     Issuer issuer = Issuer.forAdministrator(site.addAll(original.listStatements()).people, spare);
     issuer.addPerson("Ada", PUBLISHER);
     site.addAll(issuer.listStatements())
-        .cancelCredential(site.people.listCredentials("").getFirst().id());
+        .cancelCredential(null, site.people.listCredentials("").getFirst().id());
 
     assertThat(site.getPerson("Ada").roles()).isEqualTo(PUBLISHER);
     assertThatThrownBy(() -> Issuer.forAdministrator(site.people, spare))
         .hasMessageContaining("cancelled");
+  }
+
+  @Test
+  void keysThatCancelEachOtherAreDisputedUntilTheAdministratorCancelsOne() throws Exception {
+    EnrolmentCode code = site.addPerson(null, "Ada", PUBLISHER);
+    var first = site.enrolKey(code);
+    var second = site.enrolKey(code);
+    Site offline = site.createCopy();
+    site.cancelCredential(first, second.credential().id());
+    offline.cancelCredential(second, first.credential().id());
+    site.addAll(offline.statements);
+
+    assertThat(List.of(first.credential(), second.credential()))
+        .noneMatch(site.people::isActive)
+        .allMatch(site.people::hasDisputedCancellation);
+    site.cancelCredential(null, second.credential().id());
+    assertThat(site.people.isActive(first.credential())).isTrue();
+    assertThat(site.people.isActive(second.credential())).isFalse();
+  }
+
+  @Test
+  void cancelledSpareKeyCancelsNothingAndItsRemovalIsDisputed() throws Exception {
+    var publisher = site.enrolKey(site.addPerson(null, "Ada", PUBLISHER));
+    Issuer original = site.createIssuer(null);
+    AdminKey spare = original.issueSpareKey();
+    Issuer parent = Issuer.forAdministrator(site.addAll(original.listStatements()).people, spare);
+    UUID spareId = site.people.listCredentials("").getFirst().id();
+    parent.issueSpareKey();
+    site.addAll(parent.listStatements());
+    Statement child =
+        site.people.listCredentials("").stream()
+            .filter(each -> each.signerId().equals(spareId))
+            .findAny()
+            .orElseThrow();
+    site.cancelCredential(null, spareId);
+    parent.cancelCredential(child.id());
+    parent.cancelCredential(publisher.credential().id());
+    parent.replaceGrant(site.getPerson("Ada").id(), null, AUTHOR);
+    site.addAll(parent.listStatements());
+
+    assertThat(List.of(child, publisher.credential()))
+        .allMatch(site.people::isActive)
+        .allMatch(site.people::hasDisputedCancellation);
+    assertThat(site.getPerson("Ada").roles()).containsExactly(Role.READER);
+    assertThat(site.getPerson("Ada").disputedGrants()).hasSize(1);
   }
 
   @ParameterizedTest
@@ -231,15 +278,21 @@ class PeopleTest {
     for (int step = 0; step < 40; step++) {
       Site current = sites.get(random.nextInt(3));
       int signer = random.nextInt(4);
-      String name = "P" + random.nextInt(4);
+      int personIndex = random.nextInt(4);
+      String name = "P" + personIndex;
       Set<Role> roles = choices.get(random.nextInt(3));
       boolean mayPublisherSign =
           current.getPerson("P" + signer).roles().contains(Role.PUBLISHER)
+              && current.people.isActive(keys.get(signer).credential())
               && !roles.equals(PUBLISHER)
-              && current.getPerson(name).grants().stream()
+              && current.getPerson(name).listAllGrants().stream()
                   .map(Statement::getGrant)
                   .noneMatch(People::appointsPublisher);
-      current.setRoles(mayPublisherSign ? keys.get(signer) : null, name, roles);
+      EnrolmentCode code =
+          current.setRoles(mayPublisherSign ? keys.get(signer) : null, name, roles);
+      if (code != null) {
+        keys.set(personIndex, current.enrolKey(code));
+      }
       assertThat(current.getPerson(name).roles()).isEqualTo(roles);
       if (random.nextInt(3) == 0) {
         current.addAll(List.copyOf(sites.get(random.nextInt(3)).statements));

@@ -39,8 +39,8 @@ public final class Authorizer {
   }
 
   public People getPeople() {
-    List<String> statements = replica.getDocument().listStatements();
-    if (statements.size() != statementCount) {
+    if (replica.getDocument().countStatements() != statementCount) {
+      List<String> statements = replica.getDocument().listStatements();
       people = people.withStatements(statements);
       statementCount = statements.size();
     }
@@ -93,7 +93,7 @@ public final class Authorizer {
     String deviceId = principal.credential.getCredential().deviceId();
     return new Attribution(
             principal.person.name(),
-            principal.person.id(),
+            principal.credential.getShortId(),
             deviceId.substring(0, DEVICE_PREFIX_LENGTH))
         .encode();
   }

@@ -20,6 +20,7 @@ import keel.peer.api.editor.OfflinePeriods.Period;
 import keel.peer.api.presentation.PresentationQueries;
 import keel.peer.http.Exchange;
 import keel.peer.http.Handler;
+import keel.peer.people.People;
 import keel.storage.EditCursor;
 
 /**
@@ -104,6 +105,7 @@ final class OfflineChangesResource implements Handler {
   private final class Summary {
     private final DocumentView snapshot;
     private final Period period;
+    private final People people = context.authorizer().getPeople();
     private final Set<Long> ownSites;
     private final Map<Id, SectionChanges> sections = new HashMap<>();
     private final Map<String, String> authors = new HashMap<>();
@@ -120,7 +122,7 @@ final class OfflineChangesResource implements Handler {
         return;
       }
       editCount++;
-      String author = authors.computeIfAbsent(edit.getAuthor(), name -> name);
+      String author = authors.computeIfAbsent(edit.getEncodedAuthor(), people::formatAuthor);
       Locator locator = new Locator(queries.createPresenter(snapshot));
       Set<Id> countedSections = new HashSet<>();
       for (Id id : Document.listEditedNodes(edit)) {
@@ -142,7 +144,7 @@ final class OfflineChangesResource implements Handler {
     void writeFields(JsonGenerator json, int limit) throws IOException {
       writePeriod(json, period);
       json.writeNumberField("editCount", editCount);
-      json.writeNumberField("authorCount", authors.size());
+      json.writeNumberField("authorCount", Set.copyOf(authors.values()).size());
       json.writeNumberField("sectionCount", sections.size());
       List<SectionChanges> busiest =
           sections.values().stream()

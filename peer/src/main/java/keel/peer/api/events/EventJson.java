@@ -12,11 +12,12 @@ import keel.formats.jsonl.NodeJson;
 final class EventJson {
   private EventJson() {}
 
-  static void writeEvent(JsonGenerator json, long sequence, Edit edit, List<TreeChange> changes)
+  static void writeEvent(
+      JsonGenerator json, long sequence, Edit edit, String author, List<TreeChange> changes)
       throws IOException {
     json.writeStringField("edit", edit.getId().toString());
     json.writeNumberField("sequence", sequence);
-    json.writeStringField("author", edit.getAuthor());
+    json.writeStringField("author", author);
     json.writeNumberField("timeMillis", edit.wallClockMillis());
     json.writeArrayFieldStart("changes");
     for (TreeChange change : changes) {

@@ -6,12 +6,14 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import keel.core.Edit;
 import keel.core.TreeChange;
 import keel.core.document.ChangeListener;
 import keel.peer.http.Exchange;
 import keel.peer.http.Handler;
 import keel.peer.http.JsonFields;
+import keel.peer.people.People;
 import keel.storage.Replica;
 import keel.storage.ReplicaListener;
 
@@ -87,11 +89,13 @@ public final class EventStream implements Handler, ReplicaListener, ChangeListen
 
   private final EventLoop eventLoop;
   private final Replica replica;
+  private final Supplier<People> people;
   private final List<Subscriber> subscribers = new CopyOnWriteArrayList<>();
   private long sequence;
   private boolean isSuspended;
 
-  public EventStream(EventLoop eventLoop, Replica replica) {
+  public EventStream(EventLoop eventLoop, Replica replica, Supplier<People> people) {
+    this.people = people;
     this.eventLoop = eventLoop;
     this.replica = replica;
     replica.addListener(this);
@@ -163,8 +167,12 @@ public final class EventStream implements Handler, ReplicaListener, ChangeListen
       return;
     }
     long editSequence = ++sequence;
+    // Statements have no author, so a series of them does not rebuild the people for each.
+    String author =
+        edit.getEncodedAuthor().isEmpty() ? "" : people.get().formatAuthor(edit.getEncodedAuthor());
     byte[] event =
-        JsonFields.encodeObject(json -> EventJson.writeEvent(json, editSequence, edit, changes));
+        JsonFields.encodeObject(
+            json -> EventJson.writeEvent(json, editSequence, edit, author, changes));
     for (Subscriber subscriber : subscribers) {
       subscriber.sendEvent(event);
     }

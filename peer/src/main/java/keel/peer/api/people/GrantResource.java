@@ -13,6 +13,7 @@ import keel.peer.api.context.ApiContext;
 import keel.peer.api.context.Authorizer;
 import keel.peer.http.Exchange;
 import keel.peer.http.HttpException;
+import keel.peer.people.EnrolmentCode;
 import keel.peer.people.Issuer;
 import keel.peer.people.KeyFiles;
 import keel.peer.people.People;
@@ -43,9 +44,10 @@ record GrantResource(ApiContext context, KeyFiles keyFiles) {
         exchange,
         request,
         issuer -> {
-          issuer.replaceGrant(
-              exchange.getPathParameter(), request.findValue("name"), request.findRoles());
-          return Map.of();
+          EnrolmentCode code =
+              issuer.replaceGrant(
+                  exchange.getPathParameter(), request.findValue("name"), request.findRoles());
+          return code == null ? Map.of() : Map.of("code", code.encode());
         });
   }
 

@@ -54,6 +54,7 @@ record PeopleResource(ApiContext context, KeyFiles keyFiles) {
                   json.writeStartObject();
                   writePerson(json, person);
                   json.writeBooleanField("hasConcurrentGrants", person.grants().size() > 1);
+                  json.writeBooleanField("hasDisputedGrant", !person.disputedGrants().isEmpty());
                   json.writeBooleanField(
                       "isEnrolledHere",
                       credentials.stream()
@@ -97,6 +98,7 @@ record PeopleResource(ApiContext context, KeyFiles keyFiles) {
           people.isActive(statement)
               ? "active"
               : people.isCancelled(statement) ? "cancelled" : "invalid");
+      json.writeBooleanField("hasDisputedCancellation", people.hasDisputedCancellation(statement));
       json.writeNumberField("timeMillis", statement.timeMillis());
       Json.writeNullableField(json, "issuer", issuer == null ? null : issuer.name());
       if (credential.kind() == Claim.Credential.Kind.KEY) {

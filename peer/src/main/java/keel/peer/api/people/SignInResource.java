@@ -21,9 +21,15 @@ import keel.peer.people.Statement;
 
 /** {@code POST /enrolments}, {@code /sign-in} and {@code /sign-out}. */
 record SignInResource(ApiContext context, KeyFiles keyFiles) {
-  /** Stores the new key before its statement, and deletes the person's earlier keys after it. */
   void enrolKey(Exchange exchange) throws IOException {
-    PeopleRequest request = new PeopleRequest(exchange, "code", "passphrase");
+    signAndRecordKey(exchange, new PeopleRequest(exchange, "code", "passphrase"));
+  }
+
+  /**
+   * Stores the new key before its statement, and deletes the person's earlier keys after it. Starts
+   * again if other statements have arrived meanwhile, which its cancellations would not retain.
+   */
+  private void signAndRecordKey(Exchange exchange, PeopleRequest request) {
     People people = context.authorizer().getPeople();
     Device device =
         context.network().listDevices().stream()
@@ -44,12 +50,18 @@ record SignInResource(ApiContext context, KeyFiles keyFiles) {
               people.listCredentials(enrolment.credential().getCredential().personId());
           exchange.runStepOn(
               exchange.getEventLoop(),
-              _ ->
+              _ -> {
+                if (context.authorizer().getPeople().equals(people)) {
                   exchange.sendJsonWhenDone(
                       GrantResource.recordStatements(context, enrolment.statements())
                           .thenRunAsync(
-                              () -> earlier.forEach(this::deleteKey), context.requestWorker()),
-                      _ -> reply));
+                              () -> earlier.forEach(each -> keyFiles.deleteKey(each.id())),
+                              context.requestWorker()),
+                      _ -> reply);
+                } else {
+                  signAndRecordKey(exchange, request);
+                }
+              });
         });
   }
 
@@ -96,12 +108,6 @@ record SignInResource(ApiContext context, KeyFiles keyFiles) {
           context.authorizer().getSignIns().deleteSecret(secret);
           exchange.sendJson(_ -> {});
         });
-  }
-
-  /** A new passphrase also ends the sign-ins that the former one has made. */
-  private void deleteKey(Statement credential) {
-    keyFiles.deleteKey(credential.id());
-    context.authorizer().getSignIns().clearCache();
   }
 
   private JsonFields createSignIn(Exchange exchange, Statement credential, SigningKey key)

@@ -25,6 +25,7 @@ import keel.formats.jsonl.NodeJson;
 import keel.peer.api.context.Paging;
 import keel.peer.api.context.RequestIds;
 import keel.peer.http.HttpException;
+import keel.peer.people.People;
 import keel.storage.StoredEdits;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param edits holds the stored edits of {@code snapshot}
  */
-public record RecoveryPages(DocumentSnapshot snapshot, StoredEdits edits) {
+public record RecoveryPages(DocumentSnapshot snapshot, StoredEdits edits, People people) {
   public static final int MAX_PAGE_SIZE = Paging.MAX_PAGE_SIZE;
   private static final int EXCERPT_LENGTH = 200;
 
@@ -122,7 +123,7 @@ public record RecoveryPages(DocumentSnapshot snapshot, StoredEdits edits) {
         });
   }
 
-  private static void writeSubtree(
+  private void writeSubtree(
       JsonGenerator json, DeletedSubtree subtree, Map<Id, Edit> deletions, String query)
       throws IOException {
     NodeView root = subtree.root();
@@ -140,7 +141,7 @@ public record RecoveryPages(DocumentSnapshot snapshot, StoredEdits edits) {
       json.writeNullField("author");
       json.writeNullField("timeMillis");
     } else {
-      writeEdit(json, deletion.getId(), deletion.getAuthor(), deletion.wallClockMillis());
+      writeEdit(json, deletion.getId(), deletion.getEncodedAuthor(), deletion.wallClockMillis());
     }
     if (subtree.nested() != null) {
       json.writeFieldName("nested");
@@ -170,7 +171,7 @@ public record RecoveryPages(DocumentSnapshot snapshot, StoredEdits edits) {
     if (item.otherNode() != null) {
       json.writeStringField("otherNode", item.otherNode().toString());
     }
-    writeEdit(json, version.edit(), version.author(), version.wallClockMillis());
+    writeEdit(json, version.edit(), version.encodedAuthor(), version.wallClockMillis());
     Set<NodeVersion.Change> changes = EnumSet.copyOf(version.changes());
     // Clients of earlier releases know every value of "changes".
     for (NodeVersion.Change source : List.of(NodeVersion.Change.SPLIT, NodeVersion.Change.JOINED)) {
@@ -194,10 +195,10 @@ public record RecoveryPages(DocumentSnapshot snapshot, StoredEdits edits) {
     json.writeEndObject();
   }
 
-  private static void writeEdit(JsonGenerator json, Id edit, String author, long timeMillis)
+  private void writeEdit(JsonGenerator json, Id edit, String encodedAuthor, long timeMillis)
       throws IOException {
     json.writeStringField("edit", edit.toString());
-    json.writeStringField("author", author);
+    json.writeStringField("author", people.formatAuthor(encodedAuthor));
     json.writeNumberField("timeMillis", timeMillis);
   }
 

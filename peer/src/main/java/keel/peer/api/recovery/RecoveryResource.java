@@ -222,7 +222,9 @@ public final class RecoveryResource {
 
   private RecoveryPages createPages() {
     return new RecoveryPages(
-        context.replica().getDocument().createSnapshot(), context.replica().getStoredEdits());
+        context.replica().getDocument().createSnapshot(),
+        context.replica().getStoredEdits(),
+        context.authorizer().getPeople());
   }
 
   private static String getParameter(Exchange exchange, String name) {

@@ -6,6 +6,7 @@ import java.util.HexFormat;
 import keel.core.Release;
 import keel.core.history.Releases;
 import keel.peer.past.StateReader;
+import keel.peer.people.People;
 import keel.storage.past.History;
 
 /** The JSON form of releases, which the HTTP API and the command line share. */
@@ -13,13 +14,13 @@ public final class ReleaseJson {
   private ReleaseJson() {}
 
   /** Writes the field {@code items}, the oldest release first. It reads the disk. */
-  public static void writeList(JsonGenerator json, StateReader reader, History history)
-      throws IOException {
+  public static void writeList(
+      JsonGenerator json, StateReader reader, History history, People people) throws IOException {
     Releases releases = history.present().getReleases();
     json.writeArrayFieldStart("items");
     for (Release release : releases.listAll()) {
       json.writeStartObject();
-      writeFields(json, release);
+      writeFields(json, release, people);
       json.writeBooleanField("isAmbiguous", releases.isAmbiguous(release));
       json.writeBooleanField("isAvailable", reader.isAvailable(release, history));
       json.writeEndObject();
@@ -28,10 +29,10 @@ public final class ReleaseJson {
     json.writeNullField("next");
   }
 
-  static void writeFields(JsonGenerator json, Release release) throws IOException {
+  static void writeFields(JsonGenerator json, Release release, People people) throws IOException {
     json.writeStringField("id", release.id().toString());
     json.writeStringField("name", release.name());
-    json.writeStringField("author", release.author());
+    json.writeStringField("author", people.formatAuthor(release.encodedAuthor()));
     json.writeNumberField("timeMillis", release.timeMillis());
     json.writeStringField("version", HexFormat.of().toHexDigits(release.versionDigest()));
     json.writeStringField("sha256", release.sha256());

@@ -18,6 +18,7 @@ import keel.peer.api.edit.EditSubmissionResource;
 import keel.peer.http.Exchange;
 import keel.peer.http.HttpException;
 import keel.peer.http.JsonFields;
+import keel.peer.people.People;
 import keel.peer.people.Role;
 import keel.storage.EditReceipt;
 import keel.storage.past.History;
@@ -36,9 +37,12 @@ final class ReleaseResource {
 
   void listReleases(Exchange exchange) {
     History history = context.pastStates().captureHistory();
+    People people = context.authorizer().getPeople();
     exchange.runStepOn(
         context.requestWorker(),
-        _ -> exchange.sendJson(json -> ReleaseJson.writeList(json, context.pastStates(), history)));
+        _ ->
+            exchange.sendJson(
+                json -> ReleaseJson.writeList(json, context.pastStates(), history, people)));
   }
 
   /** Releases the state at the time of the request. Editing goes on while a worker hashes it. */
@@ -92,7 +96,7 @@ final class ReleaseResource {
       NodeJson.writeIds(json, "created", receipt.created());
       for (Release release : context.replica().getDocument().getReleases().listAll()) {
         if (release.id().equals(receipt.edit())) {
-          ReleaseJson.writeFields(json, release);
+          ReleaseJson.writeFields(json, release, context.authorizer().getPeople());
           if (release.conflictCount() > 0) {
             json.writeStringField(
                 "warning",

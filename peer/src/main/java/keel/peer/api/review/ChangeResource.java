@@ -16,6 +16,7 @@ import keel.core.Change;
 import keel.core.Id;
 import keel.core.document.DocumentSnapshot;
 import keel.core.history.ChangeHistory;
+import keel.core.history.ChangeReader;
 import keel.core.history.EditSubjects;
 import keel.formats.json.Json;
 import keel.formats.json.JsonReader;
@@ -29,6 +30,7 @@ import keel.peer.api.editor.ChangeJson;
 import keel.peer.api.editor.Locator;
 import keel.peer.api.presentation.PresentationQueries;
 import keel.peer.http.Exchange;
+import keel.peer.people.People;
 import keel.storage.StoredHistory;
 import keel.storage.directory.DataDirectory;
 import keel.storage.segment.SiteRanges;
@@ -48,7 +50,8 @@ final class ChangeResource {
 
   private record ListingKey(String reader, @Nullable String listing) {}
 
-  private record Query(ListingKey key, Id root, int offset, int limit, int nodeLimit) {}
+  private record Query(
+      ListingKey key, Id root, int offset, int limit, int nodeLimit, People people) {}
 
   private final ApiContext context;
   private final PresentationQueries queries;
@@ -92,7 +95,8 @@ final class ChangeResource {
             RequestIds.getSubtreeRoot(exchange, history.snapshot().getRootId()),
             offset,
             exchange.getIntParameter("limit", 20, 1, MAX_SECTION_COUNT),
-            exchange.getIntParameter("nodeLimit", 10, 1, MAX_NODE_COUNT));
+            exchange.getIntParameter("nodeLimit", 10, 1, MAX_NODE_COUNT),
+            context.authorizer().getPeople());
     queries.answerOnWorker(
         exchange,
         history.snapshot(),
@@ -143,7 +147,7 @@ final class ChangeResource {
   private synchronized void writeListing(
       JsonGenerator json, Query query, StoredHistory history, Presenter presenter)
       throws IOException {
-    UnreadEdits unread = readEdits(query.key, history, presenter);
+    UnreadEdits unread = readEdits(query, history, presenter);
     String listing = getListingId(unread);
     Predicate<Id> isInSubtree = history.snapshot().createSubtreeFilter(query.root);
     EditSubjects subjects = history.snapshot().createEditSubjects();
@@ -162,7 +166,7 @@ final class ChangeResource {
             : PARTIAL_TOKEN);
     json.writeNumberField("editCount", unread.editCount);
     json.writeNumberField("ownEditCount", unread.ownEditCount);
-    json.writeNumberField("authorCount", unread.authors.size());
+    json.writeNumberField("authorCount", query.people.formatAuthors(unread.authors).size());
     json.writeNumberField("sectionCount", unread.getSections().size());
     json.writeNumberField(
         "affectedSectionCount",
@@ -179,19 +183,21 @@ final class ChangeResource {
                 json, sections.subList(start, sections.size()), query, unread, history, presenter);
     Json.writeNullableField(json, "next", end < sections.size() ? listing + "." + end : null);
     if (end < sections.size()) {
-      pagedListings.putValue(new ListingKey(unread.reader, listing), unread.copyResult());
+      pagedListings.putValue(new ListingKey(unread.reader.name(), listing), unread.copyResult());
     }
   }
 
-  /** Returns the result for the present state, or that of {@code key} while it is cached. */
-  private UnreadEdits readEdits(ListingKey key, StoredHistory history, Presenter presenter) {
+  /** Returns the result for the present state, or that of {@code query} while it is cached. */
+  private UnreadEdits readEdits(Query query, StoredHistory history, Presenter presenter) {
+    ListingKey key = query.key;
+    ChangeReader reader = new ChangeReader(key.reader, query.people.listInvalidKeyIds());
     UnreadEdits retained = pagedListings.findValue(key);
     if (retained != null && isValid(retained, history)) {
       return retained;
     }
     UnreadEdits unread = cache.takeValue(); // An exception leaves it incomplete.
-    if (unread == null || !unread.reader.equals(key.reader) || !isValid(unread, history)) {
-      unread = new UnreadEdits(key.reader, marks.getMark(key.reader), deviceId);
+    if (unread == null || !unread.reader.equals(reader) || !isValid(unread, history)) {
+      unread = new UnreadEdits(reader, marks.getMark(key.reader), deviceId);
     }
     if (!getListingId(unread).equals(key.listing)) {
       unread.advanceTo(history, presenter);
@@ -201,7 +207,8 @@ final class ChangeResource {
   }
 
   private boolean isValid(UnreadEdits unread, StoredHistory history) {
-    return unread.mark.version().getDigest() == marks.getMark(unread.reader).version().getDigest()
+    return unread.mark.version().getDigest()
+            == marks.getMark(unread.reader.name()).version().getDigest()
         && SiteRanges.subtract(unread.end.version(), history.snapshot().getVersion()).isEmpty()
         && unread.missingCounterCount
             == history.edits().countMissingCounters(unread.mark.version(), unread.end.version());
@@ -249,7 +256,7 @@ final class ChangeResource {
         json.writeStartObject();
         ChangeJson.writeLocation(json, locator, "section", section.id());
         json.writeNumberField("omittedNodeCount", omittedCount);
-        writeChanges(json, nodesByChange, unread, locator);
+        writeChanges(json, nodesByChange, unread, locator, query.people);
         json.writeEndObject();
       }
     }
@@ -258,22 +265,27 @@ final class ChangeResource {
   }
 
   private static void writeChanges(
-      JsonGenerator json, Map<Change, Id> nodesByChange, UnreadEdits unread, Locator locator)
+      JsonGenerator json,
+      Map<Change, Id> nodesByChange,
+      UnreadEdits unread,
+      Locator locator,
+      People people)
       throws IOException {
     json.writeArrayFieldStart("changes");
     for (Map.Entry<Change, Id> change : nodesByChange.entrySet()) {
       json.writeStartObject();
       ChangeJson.writeFields(json, locator, change.getKey());
-      writeActivity(json, unread, change.getValue(), change.getKey().kind());
+      writeActivity(json, unread, change.getValue(), change.getKey().kind(), people);
       json.writeEndObject();
     }
     json.writeEndArray();
   }
 
   private static void writeActivity(
-      JsonGenerator json, UnreadEdits unread, Id node, Change.Kind kind) throws IOException {
+      JsonGenerator json, UnreadEdits unread, Id node, Change.Kind kind, People people)
+      throws IOException {
     UnreadEdits.Activity activity = unread.getActivity(node);
-    List<String> authors = activity.listAuthors(kind);
+    List<String> authors = people.formatAuthors(activity.listAuthors(kind));
     json.writeFieldName("authors");
     json.writeArray(authors.toArray(String[]::new), 0, authors.size());
     json.writeNumberField("timeMillis", activity.timeMillis);

@@ -21,6 +21,7 @@ import keel.peer.api.context.RequestIds;
 import keel.peer.api.presentation.PresentationQueries;
 import keel.peer.http.Exchange;
 import keel.peer.http.JsonFields;
+import keel.peer.people.People;
 import keel.storage.StoredEdits;
 import org.jspecify.annotations.Nullable;
 
@@ -124,7 +125,11 @@ final class ConflictResource {
         exchange,
         json -> {
           List<RankedConflict> inSubtree = query.rankSubtree();
-          writeCounts(json, "authors", inSubtree.stream().flatMap(each -> each.authors().stream()));
+          writeCounts(
+              json,
+              "authors",
+              inSubtree.stream()
+                  .flatMap(each -> query.people.formatAuthors(each.encodedAuthors()).stream()));
           writeCounts(
               json,
               "kinds",
@@ -260,6 +265,7 @@ final class ConflictResource {
   private final class Query {
     private final DocumentSnapshot snapshot = context.replica().getDocument().createSnapshot();
     private final StoredEdits edits = context.replica().getStoredEdits();
+    private final People people = context.authorizer().getPeople();
     private final Id root;
     private final @Nullable String author;
     private final Conflict.@Nullable Kind kind;
@@ -294,7 +300,9 @@ final class ConflictResource {
       if (kind != null && ranked.conflict().kind() != kind) {
         return false;
       }
-      if (author == null || ranked.authors().stream().anyMatch(author::equalsIgnoreCase)) {
+      if (author == null
+          || people.formatAuthors(ranked.encodedAuthors()).stream()
+              .anyMatch(author::equalsIgnoreCase)) {
         return true;
       }
       isExact &= ranked.hasAllAuthors();

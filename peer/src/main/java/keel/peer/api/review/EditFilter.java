@@ -10,6 +10,7 @@ import keel.core.document.DocumentSnapshot;
 import keel.core.history.EditSubjects;
 import keel.formats.json.JsonReader;
 import keel.peer.http.HttpException;
+import keel.peer.people.People;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,10 +19,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param untilMillis exclusive
  */
-record EditFilter(@Nullable String author, long sinceMillis, long untilMillis, Id root) {
+record EditFilter(
+    People people, @Nullable String author, long sinceMillis, long untilMillis, Id root) {
   static EditFilter parse(
-      @Nullable String author, @Nullable String since, @Nullable String until, Id root) {
+      People people,
+      @Nullable String author,
+      @Nullable String since,
+      @Nullable String until,
+      Id root) {
     return new EditFilter(
+        people,
         author,
         parseTime("since", since, Long.MIN_VALUE),
         parseTime("until", until, Long.MAX_VALUE),
@@ -55,7 +62,7 @@ record EditFilter(@Nullable String author, long sinceMillis, long untilMillis, I
             && edit.wallClockMillis() < untilMillis
             && (author == null
                 || author.equalsIgnoreCase(edit.getAttribution().name())
-                || author.equalsIgnoreCase(edit.getAuthor()))
+                || author.equalsIgnoreCase(people.formatAuthor(edit.getEncodedAuthor())))
             && snapshot.getVersion().contains(edit.getId())
             && !subjects.isCreation(edit)
             && (isWholeManual

@@ -21,6 +21,7 @@ import keel.peer.api.editor.Locator;
 import keel.peer.api.presentation.PresentationQueries;
 import keel.peer.http.Exchange;
 import keel.peer.http.Handler;
+import keel.peer.people.People;
 import keel.storage.StoredHistory;
 import org.jspecify.annotations.Nullable;
 
@@ -53,8 +54,10 @@ final class EditListResource implements Handler {
   @Override
   public void handleRequest(Exchange exchange) {
     StoredHistory history = StoredHistory.open(context.replica());
+    People people = context.authorizer().getPeople();
     EditFilter filter =
         EditFilter.parse(
+            people,
             exchange.getQueryParameter("by"),
             exchange.getQueryParameter("since"),
             exchange.getQueryParameter("until"),
@@ -67,11 +70,12 @@ final class EditListResource implements Handler {
         _ -> {
           Page page = new Page(history.snapshot(), filter, limit);
           history.edits().forEachEditBackward(start, page::addEdit);
-          exchange.sendJson(json -> writePage(json, history, page));
+          exchange.sendJson(json -> writePage(json, history, page, people));
         });
   }
 
-  private void writePage(JsonGenerator json, StoredHistory history, Page page) throws IOException {
+  private void writePage(JsonGenerator json, StoredHistory history, Page page, People people)
+      throws IOException {
     ChangeHistory changes =
         history.readChanges(
             page.items.stream().flatMap(item -> item.listDescribedNodes().stream()).toList());
@@ -83,7 +87,7 @@ final class EditListResource implements Handler {
       Edit latest = item.edits.getFirst();
       json.writeStartObject();
       NodeJson.writeIds(json, "edits", item.edits.reversed().stream().map(Edit::getId).toList());
-      json.writeStringField("author", latest.getAuthor());
+      json.writeStringField("author", people.formatAuthor(latest.getEncodedAuthor()));
       json.writeNumberField("timeMillis", latest.wallClockMillis());
       json.writeNumberField("nodeCount", item.subjects.size());
       ChangeJson.writeChanges(
@@ -146,7 +150,7 @@ final class EditListResource implements Handler {
     private boolean isContinuedBy(Edit edit, Edit later) {
       return edit.lastCounter() + 1 == later.firstCounter()
           && later.wallClockMillis() - edit.wallClockMillis() <= MAX_PAUSE_MILLIS
-          && edit.getAuthor().equals(later.getAuthor())
+          && edit.getEncodedAuthor().equals(later.getEncodedAuthor())
           && subjects.isTyping(later)
           && subjects.isTyping(edit);
     }

@@ -8,6 +8,7 @@ import keel.peer.api.context.ApiContext;
 import keel.peer.api.context.RequestIds;
 import keel.peer.http.Exchange;
 import keel.peer.http.HttpException;
+import keel.peer.people.People;
 
 /** Tells a review who made a side of a conflict. */
 final class OriginResource {
@@ -33,6 +34,7 @@ final class OriginResource {
         node == null
             ? null
             : snapshot.findMovePosition(RequestIds.parseNodeId(node, snapshot.getRootId()), id);
+    People people = context.authorizer().getPeople();
     exchange.sendJsonWhenDone(
         context.replica().findEdit(id),
         edit ->
@@ -43,7 +45,7 @@ final class OriginResource {
                     position instanceof Position.After(Id sibling) ? sibling.toString() : null);
               }
               if (edit != null) {
-                json.writeStringField("author", edit.getAuthor());
+                json.writeStringField("author", people.formatAuthor(edit.getEncodedAuthor()));
                 json.writeNumberField("timeMillis", edit.wallClockMillis());
               }
             });

@@ -16,13 +16,13 @@ import keel.core.text.Words;
 /**
  * A conflict with what a review filters, groups and sorts it by.
  *
- * @param authors those of the sides whose edits are stored
+ * @param encodedAuthors those of the sides whose edits are stored
  * @param hasAllAuthors false if a history gap hides the edit of a side
  * @param cause equal for the conflicts that one decision settles
  */
 record RankedConflict(
     Conflict conflict,
-    Set<String> authors,
+    Set<String> encodedAuthors,
     boolean hasAllAuthors,
     String cause,
     Priority priority) {
@@ -44,7 +44,7 @@ record RankedConflict(
             .toList();
     return new RankedConflict(
         conflict,
-        Set.copyOf(sideEdits.stream().map(edit -> edit.getAuthor().intern()).toList()),
+        Set.copyOf(sideEdits.stream().map(edit -> edit.getEncodedAuthor().intern()).toList()),
         sideEdits.size() == conflict.sides().size(),
         findCause(conflict, sideEdits),
         findPriority(conflict, containers));

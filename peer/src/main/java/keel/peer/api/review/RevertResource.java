@@ -198,7 +198,12 @@ final class RevertResource {
     return new Request(
         author,
         edits,
-        EditFilter.parse(criteria.get("by"), criteria.get("since"), criteria.get("until"), root),
+        EditFilter.parse(
+            context.authorizer().getPeople(),
+            criteria.get("by"),
+            criteria.get("since"),
+            criteria.get("until"),
+            root),
         base);
   }
 

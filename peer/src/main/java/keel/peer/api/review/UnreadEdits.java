@@ -16,6 +16,7 @@ import keel.core.Change;
 import keel.core.Edit;
 import keel.core.Id;
 import keel.core.Version;
+import keel.core.history.ChangeReader;
 import keel.core.history.EditSubjects;
 import keel.core.history.ReadMark;
 import keel.formats.presentation.Presenter;
@@ -62,7 +63,7 @@ final class UnreadEdits {
 
   record Section(Id id, List<Id> nodes, boolean affectsReader) {}
 
-  final String reader;
+  final ChangeReader reader;
   final ReadMark mark;
   final Set<String> authors = new HashSet<>();
   ReadMark end;
@@ -94,7 +95,7 @@ final class UnreadEdits {
   private List<Section> sections = List.of();
 
   /** {@code deviceId} is that of this peer. */
-  UnreadEdits(String reader, ReadMark mark, int deviceId) {
+  UnreadEdits(ChangeReader reader, ReadMark mark, int deviceId) {
     this.deviceId = deviceId;
     this.reader = reader;
     this.mark = mark;
@@ -208,8 +209,8 @@ final class UnreadEdits {
       return;
     }
     position--;
-    String author = edit.getAuthor().intern();
-    if (edit.getAttribution().name().equals(reader)) {
+    String author = edit.getEncodedAuthor().intern();
+    if (reader.isAuthorOf(edit)) {
       ownEditCount++;
       // An edit from another device may be concurrent with those that arrived before it.
       long ownPosition = subjects.getDeviceId(edit) == deviceId ? position : Long.MIN_VALUE;
