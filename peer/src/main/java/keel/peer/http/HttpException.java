@@ -12,7 +12,6 @@ import keel.core.InvalidOperationException;
 import keel.formats.json.Json;
 import keel.formats.json.JsonReader;
 import keel.peer.access.AccessException;
-import keel.peer.exchangefile.ExchangeFileException;
 import keel.storage.StorageException;
 
 /** An error reply: a status, a machine-readable code and a message. */
@@ -67,11 +66,6 @@ public final class HttpException extends RuntimeException {
       case AccessException e ->
           new HttpException(
               HttpResponseStatus.CONFLICT, "access_refused", String.valueOf(e.getMessage()));
-      case ExchangeFileException e ->
-          new HttpException(
-              HttpResponseStatus.CONFLICT,
-              Json.getPublicName(e.getCode()),
-              String.valueOf(e.getMessage()));
       case CompletionException e when e.getCause() != null -> translateError(e.getCause());
       case StreamConstraintsException e -> createTooLarge(JsonReader.describeError(e));
       case JsonProcessingException e ->

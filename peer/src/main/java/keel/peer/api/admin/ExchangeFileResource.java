@@ -18,6 +18,7 @@ import keel.formats.json.JsonReader;
 import keel.peer.access.Device;
 import keel.peer.access.RevocationRequest;
 import keel.peer.api.context.ApiContext;
+import keel.peer.exchangefile.ExchangeFileException;
 import keel.peer.exchangefile.ExchangeImporter;
 import keel.peer.exchangefile.ExchangeWriter;
 import keel.peer.exchangefile.LocalPeer;
@@ -105,8 +106,12 @@ public final class ExchangeFileResource {
     exchange.runStepOn(
         context.requestWorker(),
         _ -> {
-          UUID fileId = store.storeSegments(exchange.openBody());
-          exchange.sendJson(json -> Json.writeNullableField(json, "file", fileId));
+          try {
+            UUID fileId = store.storeSegments(exchange.openBody());
+            exchange.sendJson(json -> Json.writeNullableField(json, "file", fileId));
+          } catch (ExchangeFileException e) {
+            throw translateFailure(e);
+          }
         });
   }
 
@@ -163,9 +168,18 @@ public final class ExchangeFileResource {
     }
     try {
       return work.call();
+    } catch (ExchangeFileException e) {
+      throw translateFailure(e);
     } catch (Exception e) {
       throw new CompletionException(e);
     }
+  }
+
+  private static HttpException translateFailure(ExchangeFileException failure) {
+    return new HttpException(
+        HttpResponseStatus.CONFLICT,
+        Json.getPublicName(failure.getCode()),
+        String.valueOf(failure.getMessage()));
   }
 
   private static void sendJobState(

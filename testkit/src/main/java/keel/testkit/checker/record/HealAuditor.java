@@ -119,7 +119,9 @@ final class HealAuditor implements AutoCloseable {
     try {
       snapshot.get();
     } catch (ExecutionException e) {
-      errors.add("no export with whole sides was read: " + e.getCause());
+      if (errors.isEmpty()) { // A peer whose export fails is reported once.
+        errors.add("no export with whole sides was read: " + e.getCause());
+      }
     }
     History.Heal heal = new History.Heal(healMillis, exportMillis, peersByDigest, errors);
     context.history().heals().add(heal);

@@ -81,6 +81,7 @@ class FailedRequestTest {
           exchange.getResponseBody().flush();
           throw new IOException("the server closes the connection before the last chunk");
         });
+    addReply("/status", 200, "{}");
     faults.beginFault(faultKind, Set.of(0), 0);
 
     try (HealAuditor auditor = new HealAuditor(context)) {
