@@ -12,9 +12,9 @@ import { ApiClient, ApiError } from "./api/client";
 import { PeerIdentity } from "./api/identity";
 import { App, StartScreen } from "./shell/app";
 import { JoinScreen } from "./shell/join-screen";
-import { retryUntilAnswered } from "./scheduling";
-import { consumeFragmentParameter, preferences, TOKEN_KEY } from "./shell/preferences";
-import { Workspace } from "./shell/workspace";
+import { retryUntilAnswered } from "./api/scheduling";
+import { consumeFragmentParameter, preferences, TOKEN_KEY } from "./shell/state/preferences";
+import { Workspace } from "./shell/state/workspace";
 
 const container = document.getElementById("app")!;
 

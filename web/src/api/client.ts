@@ -1,4 +1,4 @@
-import { waitForTypingGap } from "../typing";
+import { waitForTypingGap } from "./typing";
 import type { PeerIdentity } from "./identity";
 import type {
   EditReply,

@@ -1,4 +1,4 @@
-import { getLocks, sleep } from "../scheduling";
+import { getLocks, sleep } from "./scheduling";
 import { ApiError, type ApiClient } from "./client";
 import type { EditEvent } from "./types";
 

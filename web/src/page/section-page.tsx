@@ -7,15 +7,15 @@ import {
   type Highlight,
   type Page,
   type PageHost,
-} from "../page-contract";
-import { observeTyping, waitForTypingGap } from "../typing";
+} from "../common/page-contract";
+import { observeTyping, waitForTypingGap } from "../api/typing";
 import { PageClipboard } from "./clipboard/page-clipboard";
 import { appendParagraph } from "./commands/block-commands";
 import { findCell } from "./commands/table-commands";
 import { isSameField } from "./model/anchors";
 import { getStoredId, listPath } from "./model/page-model";
 import { describeType } from "./model/vocabulary";
-import { PagePictures } from "./pictures/page-pictures";
+import { PagePictures } from "./clipboard/page-pictures";
 import { createTabQueue } from "./sync/tab-queues";
 import { isLocalId, type Aliases, type Intent } from "./sync/intents";
 import { SaveReporter } from "./sync/saving";

@@ -6,15 +6,15 @@ import { Guide } from "./guide";
 import { handleGlobalKey } from "./keyboard";
 import { Outline } from "./outline/view";
 import { AccountControls, ReadOnlyBanner } from "./people/account-controls";
-import { Viewer } from "./publish/viewer";
-import { PanelButtons, ReviewPanel } from "./review/panel";
-import { Search } from "./search";
-import { Splitter } from "./splitter";
+import { Viewer } from "./viewer";
+import { PanelButtons, ReviewPanel } from "./panel";
+import { Search } from "./widgets/search";
+import { Splitter } from "./widgets/splitter";
 import { StatusBar } from "./status-bar";
 import { AvatarGroup } from "./widgets/avatar";
 import { Icon, IconButton } from "./widgets/icon";
-import { formatTitle } from "./wording";
-import type { Workspace } from "./workspace";
+import { formatTitle } from "./state/wording";
+import type { Workspace } from "./state/workspace";
 
 export function StartScreen({ isUnauthorized }: { isUnauthorized: boolean }) {
   return (

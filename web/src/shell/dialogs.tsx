@@ -1,14 +1,14 @@
 import type { ComponentChildren } from "preact";
 import { useLayoutEffect, useRef } from "preact/hooks";
 import type { NodeLocation } from "../api/types";
-import { HolderList } from "./devices";
-import type { DialogRequest } from "./feedback";
+import { HolderList } from "./people/devices";
+import type { DialogRequest } from "./state/feedback";
 import { OUTLINE_COMMANDS } from "./outline/commands";
-import { preferences } from "./preferences";
+import { preferences } from "./state/preferences";
 import { ExportForm } from "./publish/export-form";
-import { Search } from "./search";
+import { Search } from "./widgets/search";
 import { Icon, IconButton } from "./widgets/icon";
-import type { Workspace } from "./workspace";
+import type { Workspace } from "./state/workspace";
 
 const GENERAL_SHORTCUTS = [
   ["Search the manual", "Ctrl+K"],

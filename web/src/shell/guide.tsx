@@ -1,7 +1,7 @@
 import { useEffect } from "preact/hooks";
-import { preferences } from "./preferences";
+import { preferences } from "./state/preferences";
 import { IconButton } from "./widgets/icon";
-import type { Workspace } from "./workspace";
+import type { Workspace } from "./state/workspace";
 
 interface Step {
   title: string;

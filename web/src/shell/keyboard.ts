@@ -1,6 +1,6 @@
-import { PANELS } from "./review/panel";
+import { PANELS } from "./panel";
 import { formatShortcut } from "./widgets/shortcut";
-import type { Workspace } from "./workspace";
+import type { Workspace } from "./state/workspace";
 
 /** The areas that F6 visits: a selector of each, and of the element in it that takes focus. */
 const AREAS = [

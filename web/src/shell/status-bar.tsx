@@ -2,8 +2,8 @@ import type { ComponentChildren } from "preact";
 import { useRef } from "preact/hooks";
 import type { PeerStatus } from "../api/types";
 import { Icon, type IconName } from "./widgets/icon";
-import { formatCount } from "./wording";
-import type { Workspace } from "./workspace";
+import { formatCount } from "./state/wording";
+import type { Workspace } from "./state/workspace";
 
 type Tone = "success" | "warning" | "danger" | "neutral";
 

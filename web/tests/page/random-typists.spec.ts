@@ -4,7 +4,7 @@
  * effects and sets the pages' clocks, so the machine's load does not change the order of events.
  */
 import type { Page } from "@playwright/test";
-import { sleep } from "../../src/scheduling";
+import { sleep } from "../../src/api/scheduling";
 import { expect, test, waitForConvergence } from "../support/fixtures";
 import type { TestPeer } from "../support/peer";
 import { listSeeds, Random } from "../support/random";

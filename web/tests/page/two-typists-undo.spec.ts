@@ -1,5 +1,5 @@
 /** Undo while two users type in one paragraph, with a fixed order of their keys. */
-import { SKIPPED_UNDO_NOTICE } from "../../src/page-contract";
+import { SKIPPED_UNDO_NOTICE } from "../../src/common/page-contract";
 import { expect } from "../support/fixtures";
 import { expectTexts } from "./support";
 import { test } from "./two-typists";

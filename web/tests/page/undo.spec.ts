@@ -1,4 +1,4 @@
-import { LOST_UNDO_MESSAGE } from "../../src/page-contract";
+import { LOST_UNDO_MESSAGE } from "../../src/common/page-contract";
 import { expect, test, waitUntilSaved } from "../support/fixtures";
 import { expectRows, getRow, SMALL_MANUAL } from "../support/shell";
 import { clickAction, createManual, createParagraph, createTable } from "./support";

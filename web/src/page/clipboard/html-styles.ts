@@ -1,5 +1,5 @@
 /** Parses pasted HTML into an inert document whose text is what its source program showed as valid. */
-import { parseDocument } from "../html-document";
+import { parseDocument } from "./html-document";
 import { parsePixels } from "./html-inline";
 import { formatMath } from "./mathml";
 

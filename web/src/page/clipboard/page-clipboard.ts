@@ -3,7 +3,7 @@ import { createRandomKey } from "../../api/client";
 import type { EditEvent, NodeId } from "../../api/types";
 import { isOnPage, listPath, type PageModel, type PageNode } from "../model/page-model";
 import { embedPictures } from "../pictures/element";
-import type { PagePictures } from "../pictures/page-pictures";
+import type { PagePictures } from "./page-pictures";
 import { findDeletionVersion, mergeVersions } from "../sync/base-version";
 import { applyAliases, isLocalId, type Aliases, type Intent } from "../sync/intents";
 import type { PageSession } from "../sync/session";

@@ -1,6 +1,6 @@
 /** Deleting a selection. A block that is selected whole goes to the memory area unchanged. */
 import type { NodeId } from "../../api/types";
-import { MIN_CONFIRMED_NODE_COUNT, type Deletion } from "../../deletion-size";
+import { MIN_CONFIRMED_NODE_COUNT, type Deletion } from "../../common/deletion-size";
 import { createTextPosition, type Field } from "../model/anchors";
 import {
   isInside,

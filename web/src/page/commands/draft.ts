@@ -1,5 +1,5 @@
 import type { Attributes, Mark, NewNode, NodeId } from "../../api/types";
-import type { Deletion, DeletionSize } from "../../deletion-size";
+import type { Deletion, DeletionSize } from "../../common/deletion-size";
 import {
   clampOffset,
   createAnchor,

@@ -1,6 +1,6 @@
 /** Reads pictures from the peer, and waits for those that have not reached it. */
 import { ApiError, type ApiClient } from "../../api/client";
-import { sleep } from "../../scheduling";
+import { sleep } from "../../api/scheduling";
 
 /** The peer goes on fetching after the request ends, and the next picture gets its turn. */
 const REPLY_TIMEOUT_MILLIS = 1500;

@@ -1,8 +1,8 @@
 /** Tells the shell what is unsaved or was refused, and adopts the queues of closed tabs. */
 import type { ApiError } from "../../api/client";
-import { LOST_UNDO_MESSAGE, type PageHost } from "../../page-contract";
-import { retryUntilAnswered, sleep } from "../../scheduling";
-import { waitForTypingPause } from "../../typing";
+import { LOST_UNDO_MESSAGE, type PageHost } from "../../common/page-contract";
+import { retryUntilAnswered, sleep } from "../../api/scheduling";
+import { waitForTypingPause } from "../../api/typing";
 import { getTypedText, type Intent } from "./intents";
 import type { PageSession } from "./session";
 import { watchClosedQueues } from "./tab-queues";

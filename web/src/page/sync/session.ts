@@ -7,8 +7,8 @@
  */
 import { ApiError, createRandomKey, type ApiClient } from "../../api/client";
 import type { EditEvent, EditReply, NodeId } from "../../api/types";
-import { sleep } from "../../scheduling";
-import { waitForTypingGap } from "../../typing";
+import { sleep } from "../../api/scheduling";
+import { waitForTypingGap } from "../../api/typing";
 import { createModel, findTextHost, getStoredId, listPath } from "../model/page-model";
 import type { PageModel, PageReply } from "../model/page-model";
 import { addTextAlias, createBatch, createNodeAliases, selectIntents, type Batch } from "./batch";

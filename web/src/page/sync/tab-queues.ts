@@ -4,7 +4,7 @@
  */
 import { createRandomKey } from "../../api/client";
 import type { PeerStatus } from "../../api/types";
-import { getLocks, sleep } from "../../scheduling";
+import { getLocks, sleep } from "../../api/scheduling";
 import { DurableQueue } from "./durable-queue";
 
 /** A copy of a manual. A restored backup is a new device, which the browser knows by the old address. */

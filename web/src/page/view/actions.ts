@@ -2,7 +2,7 @@
 import { keydownHandler } from "prosemirror-keymap";
 import { NodeSelection } from "prosemirror-state";
 import type { EditorView } from "prosemirror-view";
-import type { PageHost } from "../../page-contract";
+import type { PageHost } from "../../common/page-contract";
 import * as blocks from "../commands/block-commands";
 import type { Command } from "../commands/draft";
 import { KEY_COMMANDS } from "../commands/key-commands";
@@ -11,7 +11,6 @@ import * as tables from "../commands/table-commands";
 import * as texts from "../commands/text-commands";
 import { findTable, getStoredId, OBJECT_CHARACTER } from "../model/page-model";
 import type { Format } from "../model/vocabulary";
-import type { PagePictures } from "../pictures/page-pictures";
 import type { PageSession } from "../sync/session";
 import type { Editor } from "./editor";
 import { applyKeyDefault, hasKeyDefault } from "./key-defaults";
@@ -19,7 +18,7 @@ import { applyKeyDefault, hasKeyDefault } from "./key-defaults";
 export interface ActionContext {
   editor: Editor;
   host: PageHost;
-  pictures: PagePictures;
+  pictures: { choosePictures(): void };
   session: PageSession;
 }
 

@@ -1,7 +1,7 @@
 /** What is drawn over the text: selected cells, conflicts and other people's cursors. */
 import { Decoration, DecorationSet } from "prosemirror-view";
 import type { ConflictKind, NodeId, TextMatch } from "../../api/types";
-import { formatSide, type Collaborator, type Highlight } from "../../page-contract";
+import { formatSide, type Collaborator, type Highlight } from "../../common/page-contract";
 import { clampOffset } from "../model/anchors";
 import type { GridCell } from "../model/grid";
 import { listPath, type PageConflict, type PageModel, type PageNode } from "../model/page-model";

@@ -1,4 +1,4 @@
-import type { Deletion, DeletionSize } from "../../deletion-size";
+import type { Deletion, DeletionSize } from "../../common/deletion-size";
 
 /** Queues the input that would delete a large selection, and runs it once that is confirmed. */
 export class DeletionPrompt {

@@ -6,8 +6,8 @@ import { Fragment, type Node } from "prosemirror-model";
 import { EditorState, NodeSelection, Selection, TextSelection } from "prosemirror-state";
 import type { Transaction } from "prosemirror-state";
 import { DecorationSet, EditorView, type DirectEditorProps } from "prosemirror-view";
-import type { Deletion, DeletionSize } from "../../deletion-size";
-import type { Collaborator, Highlight } from "../../page-contract";
+import type { Deletion, DeletionSize } from "../../common/deletion-size";
+import type { Collaborator, Highlight } from "../../common/page-contract";
 import { deleteSelection } from "../commands/delete-selection";
 import { Draft, type Command } from "../commands/draft";
 import {

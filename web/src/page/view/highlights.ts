@@ -1,7 +1,7 @@
 /** Marks what others have changed: a bar beside each block, and the new words. */
 import { Decoration } from "prosemirror-view";
-import type { Highlight } from "../../page-contract";
-import { diffWords } from "../../word-diff";
+import type { Highlight } from "../../common/page-contract";
+import { diffWords } from "../../common/word-diff";
 import { isInside, type PageModel } from "../model/page-model";
 import type { FieldIndex, RenderedField } from "./field-index";
 

@@ -1,5 +1,5 @@
 import type { NodeId, OutlineRow } from "../../api/types";
-import type { CommandBase } from "../command-base";
+import type { CommandBase } from "../state/command-base";
 import { isMovable, NEW_SECTION_LABEL, type OutlineEditor, type SeenRow } from "./editor";
 
 export type OutlineCommand = {

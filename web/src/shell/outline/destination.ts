@@ -2,7 +2,7 @@
 import { ApiError, type ApiClient } from "../../api/client";
 import type { NodeId, NodeSummary } from "../../api/types";
 import { SECTION_PARENT_TYPES } from "../../page/commands/block-commands";
-import { formatTitle } from "../wording";
+import { formatTitle } from "../state/wording";
 
 /** A new node has no `id`. */
 type PlacedNode = Pick<NodeSummary, "type" | "isSection"> & { id?: NodeId };

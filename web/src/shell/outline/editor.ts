@@ -1,10 +1,10 @@
 import { signal } from "@preact/signals";
 import { ApiError } from "../../api/client";
 import type { ManualNode, NodeId, NodeSummary, Operation, OutlineRow } from "../../api/types";
-import { measureDeletion } from "../../deletion-size";
-import { retryUntilAnswered } from "../../scheduling";
-import type { CommandBase } from "../command-base";
-import { formatTitle } from "../wording";
+import { measureDeletion } from "../../common/deletion-size";
+import { retryUntilAnswered } from "../../api/scheduling";
+import type { CommandBase } from "../state/command-base";
+import { formatTitle } from "../state/wording";
 import { findDestination } from "./destination";
 import type { OutlineModel } from "./model";
 import { TitleField, type Naming } from "./title-field";

@@ -1,9 +1,9 @@
 import { computed, signal } from "@preact/signals";
 import type { NodeId, NodeLocation, OutlineRow, OutlineWindow } from "../../api/types";
-import { isStructural } from "../navigation";
-import { RefreshLoop, retryUntilAnswered, TaskQueue } from "../../scheduling";
-import { formatTitle } from "../wording";
-import type { Workspace } from "../workspace";
+import { isStructural } from "../state/navigation";
+import { RefreshLoop, retryUntilAnswered, TaskQueue } from "../../api/scheduling";
+import { formatTitle } from "../state/wording";
+import type { Workspace } from "../state/workspace";
 
 export const ROW_HEIGHT = 28;
 

@@ -1,7 +1,7 @@
 import type { OutlineRow } from "../../api/types";
 import { AvatarGroup } from "../widgets/avatar";
 import { Icon, type IconName } from "../widgets/icon";
-import { describeType } from "../wording";
+import { describeType } from "../state/wording";
 import { beginCommand, RENAME, submitCommand } from "./commands";
 import { isMovable, type DropPosition, type OutlineEditor } from "./editor";
 import { ROW_HEIGHT } from "./model";

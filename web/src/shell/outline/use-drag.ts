@@ -1,6 +1,6 @@
 import { useRef, useState } from "preact/hooks";
 import type { ManualNode, NodeId, OutlineRow } from "../../api/types";
-import type { CommandBase } from "../command-base";
+import type { CommandBase } from "../state/command-base";
 import { isMovable, type DropPosition, type OutlineEditor } from "./editor";
 import type { OutlineModel } from "./model";
 

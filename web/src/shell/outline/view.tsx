@@ -3,7 +3,7 @@ import type { NodeId } from "../../api/types";
 import { IconButton } from "../widgets/icon";
 import { Menu } from "../widgets/menu";
 import { formatShortcut } from "../widgets/shortcut";
-import type { Workspace } from "../workspace";
+import type { Workspace } from "../state/workspace";
 import {
   beginCommand,
   INSERT_SECTION,

@@ -1,5 +1,5 @@
 import { Avatar } from "../widgets/avatar";
-import type { Workspace } from "../workspace";
+import type { Workspace } from "../state/workspace";
 import { SignInForm } from "./sign-in-form";
 
 /** The top bar's name, and its sign-in or sign-out. */

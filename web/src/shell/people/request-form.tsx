@@ -1,6 +1,6 @@
 import type { ComponentChildren } from "preact";
 import { useState } from "preact/hooks";
-import { describeError } from "../wording";
+import { describeError } from "../state/wording";
 
 interface RequestFormProps {
   submitLabel: string;

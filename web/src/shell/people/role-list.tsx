@@ -1,7 +1,7 @@
 import type { Credential, ListedPerson, PeopleReply } from "../../api/people-types";
-import { useQuery } from "../use-query";
-import { formatTime } from "../wording";
-import type { Workspace } from "../workspace";
+import { useQuery } from "../state/use-query";
+import { formatTime } from "../state/wording";
+import type { Workspace } from "../state/workspace";
 import { openSigningDialog, type Signing } from "./signing-form";
 
 const CREDENTIAL_NAMES = { admin_key: "Spare administrator key", code: "Code", key: "Key" };

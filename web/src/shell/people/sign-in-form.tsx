@@ -1,8 +1,8 @@
 import { useState } from "preact/hooks";
 import { ApiError } from "../../api/client";
 import type { PeopleReply } from "../../api/people-types";
-import { useQuery } from "../use-query";
-import type { Workspace } from "../workspace";
+import { useQuery } from "../state/use-query";
+import type { Workspace } from "../state/workspace";
 import { RequestForm, SecretField } from "./request-form";
 
 /** Signs in with a key on this computer, or enrols one. */

@@ -1,7 +1,7 @@
 import type { ComponentChildren } from "preact";
 import { useState } from "preact/hooks";
 import { ROLES, type Person, type Role } from "../../api/people-types";
-import type { Workspace } from "../workspace";
+import type { Workspace } from "../state/workspace";
 import { RequestForm, SecretField } from "./request-form";
 
 const ROLE_DESCRIPTIONS: Record<Role, string> = {

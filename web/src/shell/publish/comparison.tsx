@@ -3,11 +3,11 @@ import { createStateQuery } from "../../api/release-types";
 import type { Change } from "../../api/review-types";
 import type { ItemPage, NodeId, NodeSummary } from "../../api/types";
 import { ChangeList } from "../review/change-list";
-import { EmptyState, PAGE_SIZE, Pager, QueryStatus } from "../review/parts";
-import { formatTitle } from "../wording";
-import type { Workspace } from "../workspace";
+import { EmptyState, PAGE_SIZE, Pager, QueryStatus } from "../widgets/parts";
+import { formatTitle } from "../state/wording";
+import type { Workspace } from "../state/workspace";
 import { useRequest } from "./use-request";
-import type { StateView } from "./viewer-route";
+import type { StateView } from "../state/viewer-route";
 
 interface ComparisonProps {
   workspace: Workspace;

@@ -1,14 +1,14 @@
 import { useEffect, useState } from "preact/hooks";
 import { PRESENT_STATE, type RenderedSection } from "../../api/release-types";
 import type { NodeId, NodeSummary } from "../../api/types";
-import { QueryStatus } from "../review/parts";
-import { saveFile } from "../save-file";
-import { describeError, formatTitle } from "../wording";
-import type { Workspace } from "../workspace";
-import { createExportQuery, printDocument, TOO_LONG_MESSAGE } from "./printing";
+import { QueryStatus } from "../widgets/parts";
+import { saveFile } from "../widgets/save-file";
+import { describeError, formatTitle } from "../state/wording";
+import type { Workspace } from "../state/workspace";
+import { createExportQuery, printDocument, TOO_LONG_MESSAGE } from "../state/printing";
 import { BaselineSelect, formatState, StateSelect, useReleases } from "./states";
 import { useSection } from "./use-request";
-import type { StateView } from "./viewer-route";
+import type { StateView } from "../state/viewer-route";
 
 /**
  * One XML file of a DITA map or an S1000D publication is valid in no schema, so it is not offered.

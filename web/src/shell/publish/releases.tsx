@@ -1,8 +1,8 @@
 import { useState } from "preact/hooks";
 import { PRESENT_STATE, type ManualState, type Release } from "../../api/release-types";
-import { EmptyState, QueryStatus } from "../review/parts";
-import { describeError, formatCount, formatOrigin } from "../wording";
-import type { Workspace } from "../workspace";
+import { EmptyState, QueryStatus } from "../widgets/parts";
+import { describeError, formatCount, formatOrigin } from "../state/wording";
+import type { Workspace } from "../state/workspace";
 import { useReleases } from "./states";
 
 function openState(workspace: Workspace, state: ManualState, baseline: ManualState | null): void {

@@ -1,8 +1,8 @@
 /** Naming and choosing the states of the manual: the present one, releases and dates. */
 import { PRESENT_STATE, type ManualState, type Release } from "../../api/release-types";
-import { useQuery, type QueryResult } from "../use-query";
-import { formatOrigin, formatTime } from "../wording";
-import type { Workspace } from "../workspace";
+import { useQuery, type QueryResult } from "../state/use-query";
+import { formatOrigin, formatTime } from "../state/wording";
+import type { Workspace } from "../state/workspace";
 
 /** Returns the releases, the latest first. */
 export function useReleases(workspace: Workspace): QueryResult<Release[]> {

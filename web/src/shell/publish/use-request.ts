@@ -1,9 +1,9 @@
 import { useEffect, useState } from "preact/hooks";
 import type { RequestOptions } from "../../api/client";
 import { PRESENT_STATE, createStateQuery, type RenderedSection } from "../../api/release-types";
-import { useQuery, type QueryResult } from "../use-query";
-import type { Workspace } from "../workspace";
-import type { StateView } from "./viewer-route";
+import { useQuery, type QueryResult } from "../state/use-query";
+import type { Workspace } from "../state/workspace";
+import type { StateView } from "../state/viewer-route";
 
 const PICTURE_POLL_MILLIS = 2000;
 const IMAGE_WITHOUT_SOURCE = /<img(?![^>]* src=)/;

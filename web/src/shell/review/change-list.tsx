@@ -1,13 +1,13 @@
 import { h, type ComponentChildren } from "preact";
 import type { Change } from "../../api/review-types";
 import type { NodeId, NodeLocation } from "../../api/types";
-import { formatSide } from "../../page-contract";
+import { formatSide } from "../../common/page-contract";
 import { flattenScripts } from "../../page/clipboard/scripts";
 import { PICTURE_TAG } from "../../page/pictures/element";
-import { diffWords } from "../../word-diff";
-import { formatPath } from "../search";
-import { describeType, formatTitle } from "../wording";
-import type { Workspace } from "../workspace";
+import { diffWords } from "../../common/word-diff";
+import { formatPath } from "../widgets/search";
+import { describeType, formatTitle } from "../state/wording";
+import type { Workspace } from "../state/workspace";
 
 const CONTEXT_LENGTH = 40;
 const PREVIEWED_NODE_COUNT = 100;

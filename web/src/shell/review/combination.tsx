@@ -1,12 +1,12 @@
 import { useState } from "preact/hooks";
 import type { Combination, MarkedText } from "../../api/review-types";
-import { formatSide } from "../../page-contract";
+import { formatSide } from "../../common/page-contract";
 import { flattenScripts } from "../../page/clipboard/scripts";
-import { diffWords } from "../../word-diff";
-import { HighlightedText } from "../search";
-import { useQuery } from "../use-query";
-import type { Workspace } from "../workspace";
-import { ActionButton, QueryStatus } from "./parts";
+import { diffWords } from "../../common/word-diff";
+import { HighlightedText } from "../widgets/search";
+import { useQuery } from "../state/use-query";
+import type { Workspace } from "../state/workspace";
+import { ActionButton, QueryStatus } from "../widgets/parts";
 
 const formatText = ({ value, marks }: MarkedText) =>
   formatSide(flattenScripts({ text: value, marks }));

@@ -5,14 +5,14 @@ import type { Conflict, EditOrigin, NodeContent, NodeLocation, Operation } from 
 import { flattenScripts } from "../../page/clipboard/scripts";
 import { sliceMarks } from "../../page/sync/preview";
 import { PICTURE_TAG } from "../../page/pictures/element";
-import { formatPath, HighlightedText } from "../search";
-import { useQuery } from "../use-query";
-import { describeType, formatAuthor, formatCount, formatTime, formatTitle } from "../wording";
-import type { CommandBase } from "../command-base";
-import type { Workspace } from "../workspace";
+import { formatPath, HighlightedText } from "../widgets/search";
+import { useQuery } from "../state/use-query";
+import { describeType, formatAuthor, formatCount, formatTime, formatTitle } from "../state/wording";
+import type { CommandBase } from "../state/command-base";
+import type { Workspace } from "../state/workspace";
 import { CombinationForm, ComparedText } from "./combination";
 import { explainConflict, type Explanation, type Resolution } from "./explain-conflict";
-import { ActionButton, NodeLink, NodeLinks, QueryStatus } from "./parts";
+import { ActionButton, NodeLink, NodeLinks, QueryStatus } from "../widgets/parts";
 
 const CONTEXT_LENGTH = 60;
 const UNKNOWN_TEXT = "[…]";

@@ -1,19 +1,13 @@
 import { useEffect, useState } from "preact/hooks";
 import type { ConflictGroup, ConflictGroupPage } from "../../api/review-types";
-import type { Conflict, ConflictKind, NodeSummary } from "../../api/types";
+import type { Conflict, ConflictKind } from "../../api/types";
 import { CONFLICT_NAMES } from "../../page/view/decorations";
-import { useQuery } from "../use-query";
-import { formatAuthor, formatCount } from "../wording";
-import type { Workspace } from "../workspace";
+import { useQuery } from "../state/use-query";
+import { formatAuthor, formatCount } from "../state/wording";
+import type { ConflictFilter, Workspace } from "../state/workspace";
 import { ConflictCard } from "./conflict-card";
-import { EmptyState, PAGE_SIZE, Pager, QueryStatus } from "./parts";
+import { EmptyState, PAGE_SIZE, Pager, QueryStatus } from "../widgets/parts";
 import { ScopeField } from "./fields";
-
-export interface ConflictFilter {
-  by?: string;
-  kind?: string;
-  scope?: NodeSummary;
-}
 
 /** Returns the conflict that was chosen on the page, while it is open. */
 async function loadSelected({

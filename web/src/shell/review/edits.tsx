@@ -1,12 +1,19 @@
 import { useState } from "preact/hooks";
 import type { EditPage, EditSelection, ListedEdit, RevertPreview } from "../../api/review-types";
 import type { NodeSummary } from "../../api/types";
-import type { CommandBase } from "../command-base";
-import { useQuery } from "../use-query";
-import { formatAuthor, formatCount, formatOrigin, formatTime } from "../wording";
-import type { Workspace } from "../workspace";
+import type { CommandBase } from "../state/command-base";
+import { useQuery } from "../state/use-query";
+import { formatAuthor, formatCount, formatOrigin, formatTime } from "../state/wording";
+import type { Workspace } from "../state/workspace";
 import { ChangeList, PreviewCard } from "./change-list";
-import { ActionButton, EmptyState, MissingEdits, NodeLinks, Pager, QueryStatus } from "./parts";
+import {
+  ActionButton,
+  EmptyState,
+  MissingEdits,
+  NodeLinks,
+  Pager,
+  QueryStatus,
+} from "../widgets/parts";
 import { ScopeField, TextField, useDebounced } from "./fields";
 
 function RevertView(props: {

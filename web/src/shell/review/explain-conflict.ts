@@ -6,10 +6,10 @@ import type {
   NodeLocation,
   Operation,
 } from "../../api/types";
-import { formatSide } from "../../page-contract";
+import { formatSide } from "../../common/page-contract";
 import { flattenScripts } from "../../page/clipboard/scripts";
 import { sliceMarks } from "../../page/sync/preview";
-import { describeType, formatTitle } from "../wording";
+import { describeType, formatTitle } from "../state/wording";
 
 /** One way to resolve a conflict: a side's index, or the operations that follow its dismissal. */
 export type Resolution = { label: string } & ({ side: number } | { operations: Operation[] });

@@ -1,9 +1,9 @@
 /** The inputs that the review panels share. */
 import { useEffect, useId, useState } from "preact/hooks";
 import type { NodeSummary } from "../../api/types";
-import { useQuery } from "../use-query";
-import { formatTitle } from "../wording";
-import type { Workspace } from "../workspace";
+import { useQuery } from "../state/use-query";
+import { formatTitle } from "../state/wording";
+import type { Workspace } from "../state/workspace";
 
 const MAX_CHAPTER_COUNT = 500;
 const DEBOUNCE_MILLIS = 300;

@@ -1,11 +1,17 @@
 import { useState } from "preact/hooks";
 import type { HistoryItem, ItemPage, NodeId } from "../../api/types";
 import { flattenScripts } from "../../page/clipboard/scripts";
-import type { CommandBase } from "../command-base";
-import { useQuery } from "../use-query";
-import { describeType, formatAuthor, formatOrigin, formatTime, formatTitle } from "../wording";
-import type { Workspace } from "../workspace";
-import { ActionButton, Pager, QueryStatus } from "./parts";
+import type { CommandBase } from "../state/command-base";
+import { useQuery } from "../state/use-query";
+import {
+  describeType,
+  formatAuthor,
+  formatOrigin,
+  formatTime,
+  formatTitle,
+} from "../state/wording";
+import type { Workspace } from "../state/workspace";
+import { ActionButton, Pager, QueryStatus } from "../widgets/parts";
 
 const HISTORY_PAGE_SIZE = 500;
 

@@ -2,12 +2,19 @@ import { useState } from "preact/hooks";
 import { ApiError } from "../../api/client";
 import type { ItemPage, MemoryItem, Operation } from "../../api/types";
 import { flattenScripts } from "../../page/clipboard/scripts";
-import type { CommandBase } from "../command-base";
+import type { CommandBase } from "../state/command-base";
 import { findDestination } from "../outline/destination";
-import { useQuery } from "../use-query";
-import { describeType, formatCount, formatOrigin, formatTitle } from "../wording";
-import type { Workspace } from "../workspace";
-import { ActionButton, EmptyState, NodeLink, PAGE_SIZE, Pager, QueryStatus } from "./parts";
+import { useQuery } from "../state/use-query";
+import { describeType, formatCount, formatOrigin, formatTitle } from "../state/wording";
+import type { Workspace } from "../state/workspace";
+import {
+  ActionButton,
+  EmptyState,
+  NodeLink,
+  PAGE_SIZE,
+  Pager,
+  QueryStatus,
+} from "../widgets/parts";
 
 /** An entry of a DITA map has its title in an attribute, or in its topic. */
 async function loadTitle({ api }: Workspace, item: MemoryItem): Promise<string> {

@@ -1,10 +1,10 @@
-import { ComputerList } from "../devices";
+import { ComputerList } from "../people/devices";
 import { RoleList } from "../people/role-list";
-import { useQuery } from "../use-query";
+import { useQuery } from "../state/use-query";
 import { Avatar } from "../widgets/avatar";
-import { formatTitle } from "../wording";
-import type { Workspace } from "../workspace";
-import { NodeLink } from "./parts";
+import { formatTitle } from "../state/wording";
+import type { Workspace } from "../state/workspace";
+import { NodeLink } from "../widgets/parts";
 
 /** Who has the editor open and where, and which computers hold the manual. */
 export function PeopleList({ workspace }: { workspace: Workspace }) {

@@ -1,12 +1,12 @@
 import { useEffect, useRef, useState } from "preact/hooks";
 import type { ReplacementPreview } from "../../api/review-types";
 import type { NodeId, NodeSummary } from "../../api/types";
-import type { CommandBase } from "../command-base";
-import { useQuery } from "../use-query";
-import { formatCount } from "../wording";
-import type { Workspace } from "../workspace";
+import type { CommandBase } from "../state/command-base";
+import { useQuery } from "../state/use-query";
+import { formatCount } from "../state/wording";
+import type { Workspace } from "../state/workspace";
 import { PreviewCard } from "./change-list";
-import { ActionButton, EmptyState, NodeLinks, QueryStatus } from "./parts";
+import { ActionButton, EmptyState, NodeLinks, QueryStatus } from "../widgets/parts";
 import { ScopeField, TextField, useDebounced } from "./fields";
 
 const MAX_HIT_COUNT = 1000;

@@ -1,12 +1,19 @@
 import { useEffect, useState } from "preact/hooks";
 import type { ConflictGroupPage, UnreadPage, UnreadSection } from "../../api/review-types";
-import { preferences } from "../preferences";
-import { formatPath } from "../search";
-import { useQuery } from "../use-query";
-import { formatCount, formatAuthor, formatNames, formatTime, formatTitle } from "../wording";
-import type { Workspace } from "../workspace";
+import { preferences } from "../state/preferences";
+import { formatPath } from "../widgets/search";
+import { useQuery } from "../state/use-query";
+import { formatCount, formatAuthor, formatNames, formatTime, formatTitle } from "../state/wording";
+import type { Workspace } from "../state/workspace";
 import { ChangeList, describeChange } from "./change-list";
-import { ActionButton, EmptyState, MissingEdits, NodeLink, Pager, QueryStatus } from "./parts";
+import {
+  ActionButton,
+  EmptyState,
+  MissingEdits,
+  NodeLink,
+  Pager,
+  QueryStatus,
+} from "../widgets/parts";
 
 const PAGE_NODE_LIMIT = 400;
 const GAP_POLL_INTERVAL_MILLIS = 2000;

@@ -1,5 +1,5 @@
-import { getColor } from "../presence";
-import { formatNames } from "../wording";
+import { getColor } from "../state/presence";
+import { formatNames } from "../state/wording";
 
 export function Avatar({ name }: { name: string }) {
   const initials = name

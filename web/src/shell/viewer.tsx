@@ -1,19 +1,25 @@
 /** The read-only view of a release, of a date, or of a comparison. It replaces the editor. */
 import { useLayoutEffect, useMemo, useRef } from "preact/hooks";
-import type { Release, RenderedSection } from "../../api/release-types";
-import type { NodeId } from "../../api/types";
-import { Notices } from "../dialogs";
-import { EmptyState } from "../review/parts";
-import { Search } from "../search";
-import { Splitter } from "../splitter";
-import { Icon } from "../widgets/icon";
-import { formatTitle } from "../wording";
-import type { Workspace } from "../workspace";
-import { Comparison } from "./comparison";
-import { showDocument } from "./printing";
-import { BaselineSelect, formatState, formatStateKey, StateSelect, useReleases } from "./states";
-import { useSection } from "./use-request";
-import type { StateView } from "./viewer-route";
+import type { Release, RenderedSection } from "../api/release-types";
+import type { NodeId } from "../api/types";
+import { Notices } from "./dialogs";
+import { EmptyState } from "./widgets/parts";
+import { Search } from "./widgets/search";
+import { Splitter } from "./widgets/splitter";
+import { Icon } from "./widgets/icon";
+import { formatTitle } from "./state/wording";
+import type { Workspace } from "./state/workspace";
+import { Comparison } from "./publish/comparison";
+import { showDocument } from "./state/printing";
+import {
+  BaselineSelect,
+  formatState,
+  formatStateKey,
+  StateSelect,
+  useReleases,
+} from "./publish/states";
+import { useSection } from "./publish/use-request";
+import type { StateView } from "./state/viewer-route";
 
 /** Precedes the node id in the id of an element. */
 const ANCHOR_PREFIX = "keel-";

@@ -1,7 +1,7 @@
 /** Prints the HTML export, which has the manual's own numbers and names its release or date. */
 import { createStateQuery, PRESENT_STATE } from "../../api/release-types";
-import { parseDocument } from "../../page/html-document";
-import type { Workspace } from "../workspace";
+import { parseDocument } from "../../page/clipboard/html-document";
+import type { Workspace } from "./workspace";
 import type { StateView } from "./viewer-route";
 
 /** About 1,000 sheets. A browser needs minutes to lay out more. */

@@ -1,4 +1,4 @@
-import { ApiError } from "./api/client";
+import { ApiError } from "./client";
 import { waitForTypingPause } from "./typing";
 
 const RETRY_DELAY_MILLIS = 400;

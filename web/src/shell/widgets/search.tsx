@@ -1,9 +1,9 @@
 import { useEffect, useId, useLayoutEffect, useRef, useState } from "preact/hooks";
-import type { NodeLocation, SearchHit, SearchReply } from "../api/types";
-import { parseLink } from "./navigation";
-import { Icon } from "./widgets/icon";
-import { describeError, formatCount, formatTitle } from "./wording";
-import type { Workspace } from "./workspace";
+import type { NodeLocation, SearchHit, SearchReply } from "../../api/types";
+import { parseLink } from "../state/navigation";
+import { Icon } from "./icon";
+import { describeError, formatCount, formatTitle } from "../state/wording";
+import type { Workspace } from "../state/workspace";
 
 const INITIAL_HIT_COUNT = 30;
 const MAX_HIT_COUNT = 1000;

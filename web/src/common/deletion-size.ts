@@ -1,7 +1,7 @@
 /** The size of a deletion in the outline or the page. */
-import type { ApiClient } from "./api/client";
-import type { NodeId } from "./api/types";
-import { retryUntilAnswered } from "./scheduling";
+import type { ApiClient } from "../api/client";
+import type { NodeId } from "../api/types";
+import { retryUntilAnswered } from "../api/scheduling";
 
 export const MIN_CONFIRMED_NODE_COUNT = 100;
 

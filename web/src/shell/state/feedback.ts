@@ -1,8 +1,8 @@
 import { signal } from "@preact/signals";
 import type { ComponentChildren } from "preact";
-import type { NodeLocation } from "../api/types";
-import type { Confirmation, Notice } from "../page-contract";
-import type { StateView } from "./publish/viewer-route";
+import type { NodeLocation } from "../../api/types";
+import type { Confirmation, Notice } from "../../common/page-contract";
+import type { StateView } from "./viewer-route";
 import { describeError } from "./wording";
 
 const NOTICE_LIFETIME_MILLIS = 8000;

@@ -1,11 +1,11 @@
 import { computed, signal } from "@preact/signals";
-import type { ApiClient } from "../api/client";
-import type { EventStream } from "../api/events";
-import type { NodeId, NodeLocation, TextMatch, TreeChange } from "../api/types";
-import type { Page } from "../page-contract";
+import type { ApiClient } from "../../api/client";
+import type { EventStream } from "../../api/events";
+import type { NodeId, NodeLocation, TextMatch, TreeChange } from "../../api/types";
+import type { Page } from "../../common/page-contract";
 import type { Feedback } from "./feedback";
 import { preferences } from "./preferences";
-import { RefreshLoop, retryUntilAnswered } from "../scheduling";
+import { RefreshLoop, retryUntilAnswered } from "../../api/scheduling";
 
 const REFRESH_INTERVAL_MILLIS = 300;
 

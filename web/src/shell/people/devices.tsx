@@ -1,14 +1,14 @@
 /** The computers that hold the manual, and those that hold one edit or release. */
 import type { ComponentChildren } from "preact";
 import { useEffect, useState } from "preact/hooks";
-import type { Device, Holder } from "../api/types";
+import type { Device, Holder } from "../../api/types";
 import { ExchangeFiles } from "./exchange-files";
-import { QueryStatus } from "./review/parts";
-import { useQuery } from "./use-query";
-import { Icon } from "./widgets/icon";
-import { formatCount, formatNames, formatTime } from "./wording";
-import type { Workspace } from "./workspace";
-import "../styles/devices.css";
+import { QueryStatus } from "../widgets/parts";
+import { useQuery } from "../state/use-query";
+import { Icon } from "../widgets/icon";
+import { formatCount, formatNames, formatTime } from "../state/wording";
+import type { Workspace } from "../state/workspace";
+import "../../styles/devices.css";
 
 const POLL_INTERVAL_MILLIS = 3000;
 /** Each request asks every peer, so an open dialog stops after five minutes. */

@@ -1,9 +1,9 @@
 import { computed, signal, type ReadonlySignal } from "@preact/signals";
-import { createRandomKey, type ApiClient } from "../api/client";
-import type { NodeId, NodeLocation, Presence } from "../api/types";
-import type { Collaborator, Cursor } from "../page-contract";
-import { waitForTypingGap } from "../typing";
-import { RefreshLoop } from "../scheduling";
+import { createRandomKey, type ApiClient } from "../../api/client";
+import type { NodeId, NodeLocation, Presence } from "../../api/types";
+import type { Collaborator, Cursor } from "../../common/page-contract";
+import { waitForTypingGap } from "../../api/typing";
+import { RefreshLoop } from "../../api/scheduling";
 
 const POLL_INTERVAL_MILLIS = 250;
 const HEARTBEAT_INTERVAL_MILLIS = 25_000;

@@ -1,6 +1,6 @@
 import { useEffect, useState } from "preact/hooks";
-import type { EditEvent } from "../api/types";
-import { RefreshLoop } from "../scheduling";
+import type { EditEvent } from "../../api/types";
+import { RefreshLoop } from "../../api/scheduling";
 import { describeError } from "./wording";
 import type { Workspace } from "./workspace";
 

@@ -2,11 +2,11 @@
 import type { ComponentChildren } from "preact";
 import { useState } from "preact/hooks";
 import type { NodeId } from "../../api/types";
-import { useQuery, type QueryResult } from "../use-query";
-import { Icon, type IconName } from "../widgets/icon";
-import { formatTitle } from "../wording";
-import type { CommandBase } from "../command-base";
-import type { Workspace } from "../workspace";
+import { useQuery, type QueryResult } from "../state/use-query";
+import { Icon, type IconName } from "./icon";
+import { formatTitle } from "../state/wording";
+import type { CommandBase } from "../state/command-base";
+import type { Workspace } from "../state/workspace";
 
 export const PAGE_SIZE = 25;
 const MAX_LINK_COUNT = 1000;

@@ -1,18 +1,18 @@
 /** Adds, replaces and deletes the pictures of the page. */
 import { NodeSelection, Selection } from "prosemirror-state";
 import type { NodeId } from "../../api/types";
-import type { PageHost } from "../../page-contract";
-import { createContent, type CopiedNode } from "../clipboard/content";
-import { pasteContent } from "../clipboard/paste";
+import type { PageHost } from "../../common/page-contract";
+import { createContent, type CopiedNode } from "./content";
+import { pasteContent } from "./paste";
 import type { Command } from "../commands/draft";
 import { isInside, listPath, type PageNode } from "../model/page-model";
 import type { PageSession } from "../sync/session";
 import type { Editor } from "../view/editor";
 import type { DomAttributes } from "../view/schema";
-import { definePictureElement } from "./element";
-import { PictureLoader } from "./loader";
-import { MEDIA_TYPES, uploadPicture } from "./upload";
-import "./pictures.css";
+import { definePictureElement } from "../pictures/element";
+import { PictureLoader } from "../pictures/loader";
+import { MEDIA_TYPES, uploadPicture } from "../pictures/upload";
+import "../pictures/pictures.css";
 
 /** DocBook's elements around a picture, which are invalid without it. */
 const WRAPPER_TYPES = new Set(["imageobject", "mediaobject"]);

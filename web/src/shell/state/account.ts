@@ -1,9 +1,9 @@
 import { computed, signal } from "@preact/signals";
-import type { ApiClient } from "../api/client";
-import type { EventStream } from "../api/events";
-import type { Role, SignInState } from "../api/people-types";
-import { isTokenQueued } from "../page/sync/tab-queues";
-import { RefreshLoop, retryUntilAnswered, sleep } from "../scheduling";
+import type { ApiClient } from "../../api/client";
+import type { EventStream } from "../../api/events";
+import type { Role, SignInState } from "../../api/people-types";
+import { isTokenQueued } from "../../page/sync/tab-queues";
+import { RefreshLoop, retryUntilAnswered, sleep } from "../../api/scheduling";
 import { PERSONAL_TOKEN_KEY, preferences } from "./preferences";
 import { authorContext } from "./wording";
 

@@ -1,22 +1,31 @@
 import { computed, effect, signal } from "@preact/signals";
-import { ApiError, createRandomKey, type ApiClient } from "../api/client";
-import { EventStream } from "../api/events";
-import type { EditReply, NodeId, NodeSummary, Operation, PeerStatus } from "../api/types";
-import { PRESENT_STATE } from "../api/release-types";
-import { measureDeletion, MIN_CONFIRMED_NODE_COUNT, type DeletionSize } from "../deletion-size";
-import { mountPage } from "../page";
-import type { Page, PageHost, SaveState } from "../page-contract";
+import { ApiError, createRandomKey, type ApiClient } from "../../api/client";
+import { EventStream } from "../../api/events";
+import type { EditReply, NodeId, NodeSummary, Operation, PeerStatus } from "../../api/types";
+import { PRESENT_STATE } from "../../api/release-types";
+import {
+  measureDeletion,
+  MIN_CONFIRMED_NODE_COUNT,
+  type DeletionSize,
+} from "../../common/deletion-size";
+import { mountPage } from "../../page/index";
+import type { Page, PageHost, SaveState } from "../../common/page-contract";
 import { Account } from "./account";
 import { CommandBases, type CommandBase } from "./command-base";
 import { Feedback } from "./feedback";
 import { formatLink, Navigation } from "./navigation";
 import { PeerMonitor } from "./peer-monitor";
 import { PresenceTracker } from "./presence";
-import type { ConflictFilter } from "./review/conflict-list";
-import { enablePrinting } from "./publish/printing";
-import { ViewerRoute } from "./publish/viewer-route";
-import { RefreshLoop, retryUntilAnswered } from "../scheduling";
+import { enablePrinting } from "./printing";
+import { ViewerRoute } from "./viewer-route";
+import { RefreshLoop, retryUntilAnswered } from "../../api/scheduling";
 import { describeError, formatCount, formatTitle } from "./wording";
+
+export interface ConflictFilter {
+  by?: string;
+  kind?: string;
+  scope?: NodeSummary;
+}
 
 const CONFLICT_INTERVAL_MILLIS = 1500;
 

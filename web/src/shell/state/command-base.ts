@@ -2,11 +2,11 @@
  * The state at which a user began a command. `Workspace.submitEdit` requires one, so the peer
  * merges every command with the edits that arrived during its menu, dialog, drag or wait.
  */
-import type { ApiClient } from "../api/client";
-import type { EventStream } from "../api/events";
-import type { NodeId } from "../api/types";
-import { mergeVersions } from "../page/sync/base-version";
-import { RefreshLoop } from "../scheduling";
+import type { ApiClient } from "../../api/client";
+import type { EventStream } from "../../api/events";
+import type { NodeId } from "../../api/types";
+import { mergeVersions } from "../../page/sync/base-version";
+import { RefreshLoop } from "../../api/scheduling";
 import { isStructural } from "./navigation";
 
 const MIN_READ_INTERVAL_MILLIS = 50;

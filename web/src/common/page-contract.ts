@@ -1,8 +1,8 @@
 /** The interface between the shell (src/shell) and the section editor (src/page). */
-import type { ApiClient } from "./api/client";
-import type { EventStream } from "./api/events";
-import type { Change } from "./api/review-types";
-import type { NewNode, NodeId, PeerStatus, TextMatch } from "./api/types";
+import type { ApiClient } from "../api/client";
+import type { EventStream } from "../api/events";
+import type { Change } from "../api/review-types";
+import type { NewNode, NodeId, PeerStatus, TextMatch } from "../api/types";
 import type { Deletion, DeletionSize } from "./deletion-size";
 
 /** The peer keeps what an undo needs for two days, in its data directory. */

@@ -1,9 +1,9 @@
 /** Writes and imports the files that carry edits to a computer without a network. */
 import { useState } from "preact/hooks";
-import type { ApiClient, RequestOptions } from "../api/client";
-import type { Device } from "../api/types";
-import { saveFile } from "./save-file";
-import { describeError, formatCount, formatTime } from "./wording";
+import type { ApiClient, RequestOptions } from "../../api/client";
+import type { Device } from "../../api/types";
+import { saveFile } from "../widgets/save-file";
+import { describeError, formatCount, formatTime } from "../state/wording";
 
 /** A multiple of the peer's segment size, within its limit for a request body. */
 const SLICE_BYTES = 8 << 20;

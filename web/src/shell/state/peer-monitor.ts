@@ -1,9 +1,9 @@
 import { computed, signal } from "@preact/signals";
-import type { ApiClient } from "../api/client";
-import type { ConnectionState, EventStream } from "../api/events";
-import type { OfflineChanges, PeerStatus } from "../api/types";
-import type { Notice } from "../page-contract";
-import { RefreshLoop } from "../scheduling";
+import type { ApiClient } from "../../api/client";
+import type { ConnectionState, EventStream } from "../../api/events";
+import type { OfflineChanges, PeerStatus } from "../../api/types";
+import type { Notice } from "../../common/page-contract";
+import { RefreshLoop } from "../../api/scheduling";
 
 const STATUS_INTERVAL_MILLIS = 500;
 /** A frozen peer keeps its connections open, so only a missing reply reveals it. */

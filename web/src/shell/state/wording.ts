@@ -1,7 +1,7 @@
 import { signal } from "@preact/signals";
-import { ApiError } from "../api/client";
-import type { EditOrigin } from "../api/types";
-import { formatWords } from "../page/model/vocabulary";
+import { ApiError } from "../../api/client";
+import type { EditOrigin } from "../../api/types";
+import { formatWords } from "../../page/model/vocabulary";
 
 const TYPE_NAMES = new Map([
   ["para", "paragraph"],

@@ -1,5 +1,5 @@
 import type { ComponentChildren } from "preact";
-import { preferences } from "./preferences";
+import { preferences } from "../state/preferences";
 
 const DEFAULT_WIDTH = 320;
 const MIN_WIDTH = 200;

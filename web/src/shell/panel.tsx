@@ -1,17 +1,17 @@
 import { untracked, useSignalEffect } from "@preact/signals";
 import { useLayoutEffect, useRef } from "preact/hooks";
-import { preferences } from "../preferences";
-import { ReleaseList } from "../publish/releases";
-import { Icon, IconButton } from "../widgets/icon";
-import type { Workspace } from "../workspace";
-import { ConflictList } from "./conflict-list";
-import { EditList } from "./edits";
-import { NodeHistory } from "./history";
-import { MemoryArea } from "./memory";
+import { preferences } from "./state/preferences";
+import { ReleaseList } from "./publish/releases";
+import { Icon, IconButton } from "./widgets/icon";
+import type { Workspace } from "./state/workspace";
+import { ConflictList } from "./review/conflict-list";
+import { EditList } from "./review/edits";
+import { NodeHistory } from "./review/history";
+import { MemoryArea } from "./review/memory";
 
-import { PeopleList } from "./people";
-import { FindAndReplace } from "./replace";
-import { UnreadChanges } from "./unread";
+import { PeopleList } from "./review/people";
+import { FindAndReplace } from "./review/replace";
+import { UnreadChanges } from "./review/unread";
 
 export const PANELS = [
   {
