@@ -120,5 +120,6 @@ the [docs](../README.md) describe the present product. Notes on single faults ar
 - [What to prove, and about what](proof-design.md)
 - [Proofs of composition and of intent](proof-intent.md)
 - [Review of the tests that 0.4.0 replaced](replaced-tests.md)
+- [Which remaining faults may stay](remaining-faults.md)
 - [The simulator](simulator-design.md)
 - [Tests on few or busy cores](test-reliability.md)

@@ -65,3 +65,22 @@ Another model read these, and ran nothing.
 | `de54d67c`, `clipboard.spec.ts` | Weaker by itself; `cell-input.spec.ts` asserts the separate lines. |
 | `ff069bed`, the Lean replay | Weaker: a repeated marker skipped all checks. As the reader proposed, it now skips only the context's coverage, and needs an outer marker of the same edit. |
 | `61a3cfeb`, `LocalEditPropertiesTest` | Weaker: typing could restore any deleted, empty node. That now needs a weak marker in the node's history. **It still accepts either state for such a node.** |
+
+## From `08f2dd8b` to `e3e3afe8`
+
+A model that wrote none of these changes read every removed line of the tests and proofs, and the listed commits in context. It did not run the replacements.
+
+| Commit | Verdict |
+| --- | --- |
+| `57dde083`, `isUncontendedJoin` | **Weaker.** The model accepts any text for a resumed join, so `javaCoreAgreesOnTheTextOfAResumedJoin` passes by exclusion, and `uncontended_join_shows_as_typed` no longer covers that case. The replay could still require the stored characters, apart from spaces. |
+| `90cf5b1c`, `HealAuditor` | Slightly weaker. All plain exports are still hashed, but the parsed export is a second request, which no digest ties to them. |
+| `209cdde1`, `HealAuditor` | As strict: it omits a message only if the heal already has an error. |
+| `81cbdaa8`, `TokenRules` | As strict, given that a side's text may be fetched. A side that the history does not determine excuses no lost token, and fetched sides are now checked for invented words. |
+| `aafcaef6`, `SourceScopeTest` | As strict: the whole notice is expected, with the former warning first. Setting the attribute again must give the bare warning. |
+| `49debcc0`, `TextMarkTest` | Stricter: an expected failure with two accepted results became an exact refusal and exact texts. |
+| `49debcc0`, `PartialRevertTest` | The assertions are unchanged. The request now has a constructed revision that no client has read, since the original request is refused. |
+| `d180b9cb`, `PeopleTest` | As strict: the assertions and random draws are unchanged, and a promoted person enrols again. |
+| `da23aaf0`, `DelayedTypingTest` | As strict. The request changed with the editor, and `retyped-after-restart.spec.ts` tests the real editor. The former request is now untested. |
+| `9e71220c`, `KnownOrderLimitsTest`; `KnownTreeFaultsTest` | The delayed insert moved to `DelayedInsertTest`, with more cases. Every removed seed is still in a test. |
+| `two-typists.spec.ts` | Stricter: four expected failures moved to `two-typists-undo.spec.ts`, with exact texts. |
+| `90cf5b1c`, `ReleasedDataUpgradeTest` | The hash of format 2's merge results changed. Format 4 is unreleased, so that is allowed, but the commit does not say which result changed. |

@@ -1,0 +1,59 @@
+# Which remaining faults may stay
+
+A loss or wrong result goes ahead of speed work. It may stay, with a test and a known-issues entry, only in one of three cases:
+
+- **Reported:** Keel lists a conflict or skip, and all content can be recovered there.
+- **Gone:** the information no longer exists.
+- **Redesign failed:** a redesign of its cause was built and failed, and two people cannot hit it in plain use.
+
+A model that wrote none of the code judged the known issues and expected failures at `e3e3afe8`. It ran nine of the core's expected failures and
+replayed 14 checker seeds; the other verdicts rest on the tests' source and the journal. Earlier confirmations, mostly of storage, are in [bugs](bugs) and were not repeated.
+
+## Must be fixed first
+
+| Fault | Why it may not stay | Smallest remedy |
+| --- | --- | --- |
+| A join just before a first key gives "12340", or Backspace removes a digit | No conflict, plain use, no test | Keep the key from crossing an unseen join. |
+| Two new paragraphs at one start give "1250", or split the older text wrongly (`two-typists.spec.ts`) | Plain use. The hidden text alone could stay, but no side is shown to undo the wrong split. | Fix the split's offset, or test that a side has each text whole. |
+| Overtyping a number that is still being typed | Listed, but no test shows that the sides are whole. | That test, or a fix. |
+| `revertOfAChoiceAddsNoSpace`: "12 5" | Two people, a changed number, no diagnosis | Restore the exact text, or skip the revert. |
+| `resumedJoinAddsNoSpace`, seed 8010316 | The space divides a word that the join had formed, with no conflict. | List the version with the break as a side. |
+| `changeDuringTheSeparationOfJoinedTextIsListed` | Two people; a paragraph misses a condition, with no conflict. | List a `concurrent_split`. |
+| `undoRemovesNoExponentFromAConcurrentVersionOfFormatTwo` | The versions are "5 Pa" and "206 Pa", so 20⁶ cannot be recovered in the conflict. The history has the mark, and no redesign was built. | Read that side's marks from the history, as for an archived side. The merge itself need not change. |
+| `spans` 200006025: a resize to 1×1 gives 2×1 | A value fills a slot that its author left empty, with no notice. The seed's test fails for another reason. | Refuse a resize whose result is not the requested extent, and test that. |
+| Holders say "yes" while a known copy's last neighbours are off | The information exists, the fix is known, and only the copy that never linked has a test and a confirmation. | Pass receipts on, or qualify the answer. |
+| A side in a joined paragraph keeps `[…]` | The replay [was built and failed](archived-sides.md), so it could stay, but it has no test. | Add the expected failure. |
+| "Overlapping splits, joins … with no conflict", 1 of 8,000 | The entry describes silent faults, but the tree seeds that were replayed all list a conflict. | Name a seed that is still silent and fix it, or rewrite the entry. |
+
+The checker's runs are also incomplete: [`hot_paragraph`](intention-runs-sides.md) has 10,500 live histories and no offline ones, of 50,000 each.
+One proof [became weaker](replaced-tests.md#from-08f2dd8b-to-e3e3afe8), for resumed joins.
+
+## The checker's rule is imprecise
+
+In `spans` 200008970 and 200006025, the reported slots are those that the last resize removed, as its author asked. The violation is false in both.
+Exempting exactly the slots that a resize removes would be as strict. It would also make 200006025 pass, so its real fault needs a test of its own first.
+
+## May stay
+
+| Fault | Case |
+| --- | --- |
+| `SourceScopeTest`: a step that an earlier release copied | Gone: the insert names no original. The warning is marked as uncertain. |
+| `SourceScopeTest`: an earlier import prints a whole file | Nothing is lost or hidden, and a note names the other topics. The authors' intent is gone, and the fix that was built removed reviewed content. |
+| A side lacks an edge word, or has a partly erased one (`SideRangeSeedsTest`) | Reported. In 200022495 and 200039489, another side has the missing word. A reviewer must combine the sides, as choosing that one drops it. |
+| A doubled word across competing splits or in a hot paragraph; a doubled mark with three typists | Reported |
+| `splitInsideAGrowingWordLeavesItWhole`; a blank range after two authors' pruning | Reported: a side is whole. |
+| `revertOfAStaleSpliceShowsTheSideThatItHid` | Reported: the conflict stays listed. |
+| `nesting` 8233810 and 21071997, `structure` 21076228 | Reported: conflicts are listed and all text is shown. |
+| A `changed_order` that names too few steps, or no parent | Reported |
+| A merged cell's outdated copy, a column that a copy retains, a row count of an earlier release | Reported |
+| An undone deletion escapes a delayed deletion | Reported |
+| A fragment after three edits of 0.1.0 | Reported; those edits kept no removed characters, and the attempted fix fused other words. |
+
+## Only delay or inconvenience
+
+- An extra space that divides no word (`undoBesideAMergedJoinAddsNoSpace`).
+- A needless conflict with the client's own edit after a restart, a false undo notice, and the editor's refusals.
+- The Edits panel's difference in a sentence with a conflict, which changes no content.
+- Joins that restart or send too much, and the other entries under "Slower than promised".
+
+Steps that interleave below 500 nested inserts or 32 splits have no test, and were not judged.
