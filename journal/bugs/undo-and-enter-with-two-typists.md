@@ -24,4 +24,14 @@ concurrent pairs of keys, concurrent whole texts) gave "1250" or split the exist
 
 `UndoHistory.revertStep` returns the step's selection before the peer replies. It now records the previous selection, which the page restores
 if the reply lists that node as skipped and the user has not moved the caret. Applied undos are unchanged.
-The undo of 125 is still skipped, so typing 130 next still joins the numbers. That and the other four faults are open.
+
+## The three faults of undo
+
+| Fault | Remedy | Rejected, or wrong at first |
+| --- | --- | --- |
+| The undo of 125 is skipped, and 130 joins it | The editor erases an insertion of the last 10 s as Backspace would (`typed-text.ts`). It selects other typed text, so the next key replaces it. | A live exception in `SentenceContext` was not built: an inverse has no time, and the `sentences` workload forbids an undo that gives a new sentence with a digit. Judging the whole undo helps only if the sentence has no other digit. |
+| A key in an undone part is dropped | The page lists that part in its host's `joined`. | That alone hid "Stop." in a conflict, as the rebuilt revision covered the whole paragraph. It now starts at the former boundary. |
+| The caret returns inside a number | It skips the characters that have extended its word. | A caret before a word that the colleague had just started still fused (seed 38). Such a step now records the end of the text. |
+
+With Ctrl+Z, 11 of the seeds 1 to 50 of `random-typists.spec.ts` failed, before the fixes for seeds 1 and 38. Only seed 38 listed no conflict.
+In seed 1, a merge's space had the forward number of a backward key, so Backspace removed that space. Most others have two users typing at the start of one word.

@@ -30,8 +30,15 @@ async function waitUntilPageEqualsPeer(page: Page, peer: TestPeer, section: stri
   }).toPass({ intervals: [40], timeout: 30_000 });
 }
 
-for (const seed of listSeeds("1-6")) {
-  test(`two typists keep each word whole, seed ${seed}`, async ({ startPeers, openEditor }) => {
+const cases = listSeeds("1-6").flatMap((seed) =>
+  [false, true].map((usesUndo) => ({ seed, usesUndo })),
+);
+// It undoes an Enter at a caret behind which the colleague has started a word.
+if (!process.env.KEEL_SEEDS) cases.push({ seed: 38, usesUndo: true });
+
+for (const { seed, usesUndo } of cases) {
+  const subject = usesUndo ? "two typists who undo" : "two typists";
+  test(`${subject} keep each word whole, seed ${seed}`, async ({ startPeers, openEditor }) => {
     const links = [new SlowLink(), new SlowLink()];
     const peers = await startPeers(createManual(createParagraph("Start.")), 2, links);
     const section = await peers[0].findNodeId("Pumps");
@@ -51,7 +58,7 @@ for (const seed of listSeeds("1-6")) {
         await page.evaluate(() =>
           document.styleSheets[0]!.insertRule("[data-text] { white-space: pre !important }"),
         );
-        return new Typist(page, seed, index, MIN_INPUT_COUNT);
+        return new Typist(page, seed, index, MIN_INPUT_COUNT, usesUndo);
       }),
     );
     const waitForPages = () =>
@@ -97,11 +104,13 @@ for (const seed of listSeeds("1-6")) {
     const texts = paragraphs.map(({ text }) => text);
     const sides = paragraphs.flatMap(({ conflicts = [] }) => conflicts.flatMap((c) => c.values));
     const typedWords = ["Start.", ...typists.flatMap(({ words }) => words)];
+    // The undo of a word can be skipped, or be a side of a conflict.
+    const allowedWords = [...typedWords, ...typists.flatMap(({ undoneWords }) => undoneWords)];
     const [shownWords, sideWords] = [splitWords(texts), splitWords(sides)];
     expect(
       {
         lost: typedWords.filter((word) => ![...shownWords, ...sideWords].includes(word)),
-        garbled: shownWords.filter((word) => !typedWords.includes(word)),
+        garbled: shownWords.filter((word) => !allowedWords.includes(word)),
         repeated: shownWords.filter((word, index) => shownWords.indexOf(word) < index),
       },
       [...trace, JSON.stringify({ texts, sides })].join("\n"),

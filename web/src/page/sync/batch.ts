@@ -107,7 +107,10 @@ export function addTextAlias(aliases: Aliases, first: Intent, page: PageReply): 
   if (first.kind !== "splice" || !page.editStart) return;
   const { source, start } = page.editStart;
   const forward = [{ source, start, length: first.text.length }];
-  const isForward = page.nodes.some((node) => findRanges(node.runs, forward).length > 0);
+  // A merge can give the forward number to the space that it adds beside a backward run.
+  const isForward = page.nodes.some(({ runs, text }) =>
+    findRanges(runs, forward).some(({ from, to }) => first.text.includes(text.slice(from, to))),
+  );
   aliases.set(first.source, {
     id: source,
     shift: isForward ? start : 1 - start - first.text.length,

@@ -496,12 +496,12 @@ export class Editor {
 
   private createDraft(isTyping: boolean, range = this.getRange()): Draft | null {
     if (!range) return null;
-    const draft = new Draft(this.session, this.index.fields, ...range, () => {
+    const draft: Draft = new Draft(this.session, this.index.fields, ...range, () => {
       const timeMillis = Date.now();
       const previous = isTyping ? this.typing : null;
       const continues =
         previous && (this.composition || timeMillis - previous.timeMillis < TYPING_STEP_MILLIS);
-      const group = continues ? previous.group : this.history.beginStep(this.selection);
+      const group = continues ? previous.group : this.history.beginStep(textEnd ?? this.selection);
       this.typing = isTyping ? { group, timeMillis } : null;
       return group;
     });
@@ -510,10 +510,19 @@ export class Editor {
       (end) => isSameField(end, draft.to) && end.offset === draft.to.offset,
     );
     if (isAtCaret && this.caretRun?.selection === this.selection) draft.run = this.caretRun.run;
+    const textEnd = isTyping ? undefined : this.findTextEnd(draft);
     draft.isSelectionAltered = isSelectionAltered(this.chosenFields, draft.getExtent());
     draft.editedValue = this.editedValue;
     draft.confirmedDeletion = this.deletionPrompt.confirmedSize;
     return draft;
+  }
+
+  /** Returns the end of the text, if only a colleague's latest keys follow the caret of `draft`. */
+  private findTextEnd(draft: Draft): AnchoredSelection | undefined {
+    const end = draft.getEnd(draft.from);
+    if (!draft.isCollapsed || draft.from.offset === end.offset || !draft.isAtTextEnd) return;
+    const anchor = createAnchor(draft.model, end);
+    return { anchor, head: anchor };
   }
 
   private finishDraft(draft: Draft, base?: Transaction): void {
