@@ -16,6 +16,8 @@ The intention checker and independent testers (models) found these. Each has an 
 | The copy in a moved row keeps a concurrently deleted column, marked as retained. | None | |
 | A joined paragraph that is separated misses a concurrent change of its host's attribute, with no conflict. | None | |
 
+The delayed warning and the overlapping indents were [fixed later](../order-detector.md).
+
 Interleaving at deep nesting has no test: it did not show at 501 to 601 nested inserts, or after 100 splits. At 800 nested inserts, the insert is refused.
 
 The faults of tables were [fixed or listed later](../merged-cells.md).

@@ -12,6 +12,6 @@
 | A resolution moved a run to one index, past siblings that the splitter had left, or only into the first of several parts. | Each node goes beside its former siblings in the last part, and those siblings come along. |
 | Parts of a parent's text and of a joined child's were ordered by keys of different texts. | The parent's come first. |
 
-- **Test:** `RestoredOrderTest`.
+- **Test:** `RestoredOrderTest`. The remaining wrong restorations [are refused](../order-detector.md#restoring-an-order).
 - **Open:** The undo still passes a child that is inserted concurrently (expected to fail). Keys that follow joined children (`ChildKeys` in `8f0f3a53`) fixed that.
   They were withdrawn because the differential test then reaches [an older difference from the proof](resumed-join-differs-from-proof.md); restore them once that is settled.

@@ -30,7 +30,8 @@ class RestoredOrderPropertiesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {708, 1072, 1371, 2026, 3133, 5312, 10366, 11705, 14978, 15061, 18940})
+  @ValueSource(
+      longs = {708, 1072, 1371, 2026, 3133, 5312, 10366, 11705, 14978, 15061, 18940, 21551})
   void orderThatNobodySawIsNotRestored(long seed) {
     checkHistory(seed);
   }

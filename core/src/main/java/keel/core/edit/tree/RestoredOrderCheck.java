@@ -15,7 +15,8 @@ import keel.core.tree.TextAnchor;
 /**
  * Compares the moves of the open transaction with the {@linkplain Entry.SeenOrder seen orders}.
  *
- * @param opponentId the node on the conflict's other side, whose order the reviewer has rejected
+ * @param opponentId the node on the conflict's other side, whose order the reviewer has rejected if
+ *     it is a part: a split passes the children that it leaves behind
  */
 record RestoredOrderCheck(EditContext edit, long opponentId) {
   /**
@@ -34,7 +35,7 @@ record RestoredOrderCheck(EditContext edit, long opponentId) {
             .flatMap(
                 node ->
                     Stream.of(before, edit.nodes).flatMap(state -> streamNearby(state, node.id)))
-            .filter(node -> node.id != opponentId)
+            .filter(node -> node.id != opponentId || !node.isPart())
             .distinct()
             .flatMap(RestoredOrderCheck::streamEntries)
             .anyMatch(this::isConcealed);
