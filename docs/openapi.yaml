@@ -1158,6 +1158,7 @@ components:
         node: { type: string }
         offset: { type: integer }
         revision: { type: string }
+        cursor: { type: string, description: The run of typing that this split ends. }
     JoinTextOperation:
       type: object
       required: [op, node, target]

@@ -7,23 +7,44 @@ A key extends its author's own version and stores no merge, so that conflict end
 A split has no cursor. It stores the conflict, and `findSplitPoint` moves it behind the shown word, which gives "1250" and " bar".
 With Enter, all 15 runs of five such cases ended in a listed conflict.
 
-## Unfinished attempt
+## Decision
 
-`own-version-split.patch` gives `splitText` a `cursor`, inserts the boundary without storing the merge, and writes the head as a key does.
-It also stops two live, whole paragraphs that start with numbers from competing. It is not applied, because its own test fails at the first schedule of all four inputs:
-
-| Lines | Result |
+| Change | Cause |
 | --- | --- |
-| "125 Nm", "48 bolts" | The line with the lower keys ends first, and the conflict ends. The other's next key applies at its request's offset, which the test's client had not moved to the new paragraph. |
-| The three others | The line with the higher keys ends first. Both splits extend their own versions, but the merge still lists a conflict, also without a digit. The cause was not found. |
+| Enter moves a contested leading line into a new paragraph, and removes it from its author's own version (`leading-line.ts`). | The removal ends the conflict, so nothing is stored or split. The line's characters get new identities. |
+| The editor numbers a hidden key forwards unless it precedes the device's own text (`addTextAlias`). | It took each key that the page lacked for a backward one, so own versions named characters that did not exist. |
+| A first key at offset 0 omits what a colleague prepended in the last second (`startRun`). | It joined their unfinished word, which their removal then could not take away. |
+| `splitText` has a `cursor`, and splits the own version while a conflict is unstored (`planOwnSplit`). | An Enter can cross the colleague's first key. The side then lacked its break: "125 Nm50". |
+| A key whose described text is now a whole later paragraph applies there (`findInSplitOffText`). | A first key that crossed the colleague's Enter stored a conflict, and each later key added a side. |
 
-The patch also tries to keep a [retyped last value](bugs/retyped-value-crosses-split.md) behind a split after a restart: the editor describes its text after a deletion,
-and the peer searches the emptied part for the erasure. Its test still gives "Fill tank 2 270" in the first paragraph; that note has the cause and the applied fix.
-These results do not show that a split of the own version cannot work.
+Two peers, Chromium, 150 and 180 ms per key. The start offsets differ between rows, so the rows are not a controlled comparison.
+
+| State | Runs with three whole paragraphs and no conflict | The others |
+| --- | --- | --- |
+| Before | 0 of 12 | Wrong offsets and fused numbers |
+| The first change | 7 of 24 | The same |
+| With the second | 16 of 24 | One had a wrong offset and no conflict: an unsaved key was previewed in the colleague's side. |
+| With the third, and unsaved keys ignored in the check of the line | 43 of 48 | An Enter crossed a first key. |
+| All five, mostly at offsets where that happens | 20 of 24 | A conflict whose two sides each have one whole line and its break |
+
+## Failed and rejected
+
+- **The own-version split alone,** with a merge rule for two whole leading paragraphs: two splits of own versions still listed a conflict. The merge rule was dropped.
+- **The line's own version for every key beside an unsaved one.** After a join it was older than what the user saw, and each key added a side. Only a wholly unsaved line uses it.
+- **Omitting prepended keys that a split and its undo followed.** The peer cannot derive that version, and stored a conflict (seeds 3 and 4 of `random-typists.spec.ts` with undo).
+- **Looking for the conflict in the previous sibling too** did not remove the remaining conflicts.
+- **Moving every leading line, unbuilt.** It would close the crossing, but a removal conflicts with any live typing in a sentence with a digit.
+- **Lines inside a paragraph** are not moved, because the text before them would have to move too. They end in a listed conflict in some runs, and one side can lack its break.
+
+## Joins and overtyping
+
+A selection is anchored again after each read, which lost the fact that it was at the edge of a paragraph. `junctions.ts` keeps it: the first Backspace or Delete at a
+colleague's join does nothing, and input there gets a space. The end of a selected word follows a colleague's keys that continue it. Before, overtyping "125" of a growing "12500"
+listed "67800" and "12500", so 678 could not be chosen. Now the sides are 678 and 12500, or 678 replaces the finished number.
 
 ## Other habits
 
-Two peers, Chromium, 150 and 180 ms per key, with start offsets of 0, 370 and -300 ms: three runs each, without the patch.
+Two peers, Chromium, 150 and 180 ms per key, with start offsets of 0, 370 and -300 ms: three runs each, before these changes.
 
 | Input | Result |
 | --- | --- |

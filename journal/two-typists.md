@@ -54,4 +54,4 @@ and two insertions around one of their words combined. A site's text is now olde
 ## Open
 
 In the other two real-time failures, both users typed in one word, and one pressed Enter. A split stores the merge, so a word stayed unfinished or fused,
-while a side of the listed conflict had it whole. A split that extends its author's own version was not built. `LiveTypingTest` has the smallest case.
+while a side of the listed conflict had it whole. A split now [extends its author's own version](own-version-split.md) only after their own key. `LiveTypingTest` has the smallest case.

@@ -53,7 +53,7 @@ export type Operation =
   | { op: "relabel"; node: NodeId; label: string; previous?: string }
   | { op: "split"; node: NodeId; at: NodeId; label?: string }
   | { op: "joinText"; node: NodeId; target: NodeId }
-  | { op: "splitText"; node: NodeId; offset: number; revision?: string }
+  | { op: "splitText"; node: NodeId; offset: number; revision?: string; cursor?: string }
   | {
       op: "text";
       node: NodeId;

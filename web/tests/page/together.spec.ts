@@ -308,7 +308,9 @@ for (const offset of [0, 11]) {
     await second.submitEdit("Bo", { op: "joinText", node, target });
     await expectTexts(page, [`Intro${TEXT}`]);
     await page.keyboard.type("M8 ");
-    await expectTexts(page, [`Intro${TEXT.slice(0, offset)}M8 ${TEXT.slice(offset)}`]);
+    await expectTexts(page, [
+      `Intro${offset === 0 ? " " : TEXT.slice(0, offset)}M8 ${TEXT.slice(offset)}`,
+    ]);
     await expect(page.getByTestId("page-banner")).toHaveCount(0);
   });
 }

@@ -1,6 +1,6 @@
 /** Enter while two users type in one paragraph, with a fixed order of their keys. */
-import { expect } from "../support/fixtures";
-import { readTexts } from "./support";
+import { expect, waitForConvergence, waitUntilSaved } from "../support/fixtures";
+import { expectTexts, readTexts } from "./support";
 import { test } from "./two-typists";
 
 for (const [initialText, annText, boText] of [
@@ -20,7 +20,119 @@ for (const [initialText, annText, boText] of [
     await ann.waitUntilSynchronized();
     await bo.typeText("\n");
 
-    test.fail();
     expect((await readTexts(ann.page)).sort()).toEqual([initialText, annText, boText].sort());
   });
 }
+
+for (const [initialText, annText, boText] of [
+  ["50 bar is the limit.", "125 Nm", "48 bolts"],
+  ["Open the valve.", "Tighten 125 Nm.", "Use 48 bolts."],
+] as const) {
+  for (const boDelay of [0, 2, 4]) {
+    test(`lines before "${initialText}" stay whole if one starts ${boDelay} keys later`, async ({
+      openRemoteTypists,
+    }) => {
+      const [ann, bo] = await openRemoteTypists(initialText);
+      await ann.selectText(`|${initialText}`);
+      await bo.selectText(`${initialText}|`);
+      const [annKeys, boKeys] = [`${annText}\n`, `${boText}\n`];
+
+      for (let index = 0; index < annKeys.length + boKeys.length; index++) {
+        if (index === boDelay) await bo.page.keyboard.press("Home");
+        await ann.typeText(annKeys.charAt(index));
+        await bo.typeText(boKeys.charAt(index - boDelay));
+      }
+
+      expect(await ann.listSides()).toEqual([]);
+      const texts = await readTexts(ann.page);
+      expect(texts.pop()).toBe(initialText);
+      expect(texts.sort()).toEqual([annText, boText].sort());
+    });
+  }
+}
+
+test("a line that a conflict hides keeps its exponent and its correction", async ({
+  openRemoteTypists,
+}) => {
+  const [ann, bo] = await openRemoteTypists("50 bar");
+  for (const typist of [ann, bo]) await typist.selectText("|50 bar");
+  await ann.typeText("10");
+  await ann.page.keyboard.press("Control+.");
+  await ann.typeText("123");
+  await bo.typeText("4");
+  await ann.page.keyboard.press("Backspace");
+  await ann.waitUntilSynchronized();
+  await bo.typeText("8");
+
+  await ann.typeText("\n");
+  await bo.typeText("\n");
+
+  await expectTexts(ann.page, ["1012", "48", "50 bar"]);
+  await expect(ann.page.locator(".ProseMirror sup")).toHaveText(["12"]);
+});
+
+test("a colleague's correction of a line survives its Enter", async ({ openRemoteTypists }) => {
+  const [ann, bo] = await openRemoteTypists("Open it.");
+  await ann.selectText("|Open it.");
+  await ann.typeText("Use 48 bolts.");
+  await bo.selectText("Use |48 bolts.Open it.", "Use 48| bolts.Open it.");
+  await bo.typeText("36");
+
+  await ann.typeText("\n");
+
+  await expectTexts(ann.page, ["Use 36 bolts.", "Open it."]);
+});
+
+test("an Enter that crosses a colleague's first key ends its own line", async ({
+  openRemoteTypists,
+}) => {
+  const [ann, bo] = await openRemoteTypists("50 bar");
+  for (const typist of [ann, bo]) await typist.selectText("|50 bar");
+  await ann.typeText("125");
+  const releaseRequest = await ann.typeDelayedText("\n");
+  await bo.page.keyboard.type("4");
+  await waitUntilSaved(bo.page);
+  await waitForConvergence(ann.peer, bo.peer);
+
+  await releaseRequest();
+
+  // The order of the two site ids decides whether the key conflicts with the line.
+  const sides = await ann.listSides();
+  if (sides.length > 0) expect(sides).toContain("125\u202950 bar");
+  else expect(await readTexts(ann.page)).toEqual(["125", "450 bar"]);
+});
+
+test("a first key that crosses a colleague's Enter goes before the older text", async ({
+  openRemoteTypists,
+}) => {
+  const [ann, bo] = await openRemoteTypists("50 bar");
+  for (const typist of [ann, bo]) await typist.selectText("|50 bar");
+  await ann.typeText("125 Nm");
+  const releaseRequest = await bo.typeDelayedText("48");
+  await ann.page.keyboard.press("Enter");
+  await waitUntilSaved(ann.page);
+  await waitForConvergence(ann.peer, bo.peer);
+
+  await releaseRequest();
+  await bo.typeText(" bolts\n");
+
+  await expectTexts(ann.page, ["125 Nm", "48 bolts", "50 bar"]);
+  expect(await ann.listSides()).toEqual([]);
+});
+
+test("two lines typed before one word inside a paragraph are shown or listed", async ({
+  openRemoteTypists,
+}) => {
+  const [ann, bo] = await openRemoteTypists("Stop. 50 bar");
+  for (const typist of [ann, bo]) await typist.selectText("Stop. |50 bar");
+  await ann.typeText("125");
+  await bo.typeText("48");
+
+  await ann.typeText("\n");
+  await bo.typeText("\n");
+
+  // The order of the two site ids decides whether the lines conflict.
+  const sides = await ann.listSides();
+  if (sides.length > 0) expect(sides.join()).toMatch(/125.*48|48.*125/s);
+  else expect(await ann.readSectionText()).toMatch(/^Stop\. (125\n48|48\n125)\n50 bar$/);
+});

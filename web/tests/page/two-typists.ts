@@ -1,8 +1,9 @@
 /** A fixture for two users who type in one paragraph, with a fixed order of their keys. */
 import type { Page, Route } from "@playwright/test";
 import { expect, waitUntilSaved } from "../support/fixtures";
+import type { TestPeer } from "../support/peer";
 import { OpenSection, test as base } from "./open-section";
-import { createParagraph, expectTexts, readTexts } from "./support";
+import { createManual, createParagraph, expectTexts, readTexts } from "./support";
 
 class Typist extends OpenSection {
   constructor(
@@ -42,19 +43,49 @@ class Typist extends OpenSection {
       .toEqual(await readTexts(this.page));
   }
 
+  /** Returns the value of each side of each listed conflict. */
+  async listSides(): Promise<string[]> {
+    await this.waitUntilSynchronized();
+    const { items } = await this.peer.api.requestJson<{ items: { sides: { value: string }[] }[] }>(
+      "GET",
+      "/conflicts",
+    );
+    return items.flatMap(({ sides }) => sides.map(({ value }) => value));
+  }
+
   async readSectionText(): Promise<string> {
     await this.waitUntilSynchronized();
     return (await readTexts(this.page)).join("\n");
   }
 }
 
-export const test = base.extend<{ openTypists: (text: string) => Promise<[Typist, Typist]> }>({
+async function createTypists(first: OpenSection, second: OpenSection): Promise<[Typist, Typist]> {
+  for (const { page } of [first, second]) await page.clock.setFixedTime(Date.now());
+  return [new Typist(first.page, second.page, first), new Typist(second.page, first.page, second)];
+}
+
+export const test = base.extend<{
+  /** Both use one peer. */
+  openTypists: (text: string) => Promise<[Typist, Typist]>;
+  /** Each uses a peer of their own. */
+  openRemoteTypists: (...texts: string[]) => Promise<[Typist, Typist]>;
+}>({
   openTypists: ({ openSection, openEditor }, use) =>
     use(async (text) => {
       const section = await openSection(createParagraph(text));
-      const [first, second] = [section.page, await openEditor(section.peer, "Bo", section.id)];
-      await expectTexts(second, [text]);
-      for (const page of [first, second]) await page.clock.setFixedTime(Date.now());
-      return [new Typist(first, second, section), new Typist(second, first, section)];
+      const page = await openEditor(section.peer, "Bo", section.id);
+      await expectTexts(page, [text]);
+      return createTypists(section, new OpenSection(page, section.peer, section.id));
+    }),
+  openRemoteTypists: ({ startPeers, openEditor }, use) =>
+    use(async (...texts) => {
+      const peers = await startPeers(createManual(...texts.map(createParagraph)));
+      const id = await peers[0].findNodeId("Pumps");
+      const openPage = async (peer: TestPeer, name: string) => {
+        const page = await openEditor(peer, name, id);
+        await expectTexts(page, texts);
+        return new OpenSection(page, peer, id);
+      };
+      return createTypists(await openPage(peers[0], "Ann"), await openPage(peers[1], "Bo"));
     }),
 });

@@ -18,12 +18,21 @@ import {
   OBJECT_CHARACTER,
 } from "../model/page-model";
 import type { PageModel, PageNode } from "../model/page-model";
-import { findRanges, shiftMarks, sliceRuns } from "../model/runs";
+import { findRanges, shiftMarks, sliceRuns, type Run } from "../model/runs";
 import { SelectionExtent, type FieldRange } from "../model/selection";
 import type { Markup } from "../model/vocabulary";
 import { assignLocalIds, createLocalId } from "../sync/intents";
 import type { Change, Intent, LocalNode, NodeOperation, SeenText } from "../sync/intents";
 import type { PageSession } from "../sync/session";
+import type { Junctions } from "./junctions";
+import {
+  createLeadingLine,
+  describeLineVersion,
+  extendLine,
+  findUnsavedLineVersion,
+  shortenLine,
+  type LeadingLine,
+} from "./leading-line";
 import type { EditedValue } from "./value-marks";
 
 import {
@@ -33,6 +42,7 @@ import {
   findHiddenRemoval,
   findHiddenVersion,
   isAtPosition,
+  MAX_PAUSE_MILLIS,
   resumeRun,
   type TypingRun,
 } from "./typing-run";
@@ -57,6 +67,7 @@ export class Draft {
   refusal: string | undefined;
   /** Others' edits have made the selection cover other blocks than those that the user chose. */
   isSelectionAltered = false;
+  junctions: Junctions = {};
   /** Set by a command that changed nothing, because its deletion may need a confirmation. */
   unconfirmedDeletion: Deletion | undefined;
   confirmedDeletion: DeletionSize | undefined;
@@ -68,6 +79,8 @@ export class Draft {
   /** The run of typing that a splice which ends at `runEnd` continues. */
   run: TypingRun | undefined;
   private runEnd: Position | undefined;
+  /** The characters of the latest splice, which `run.leadingLine` lacks until they are formatted. */
+  private inserted: Run | undefined;
   private group: string | undefined;
 
   /**
@@ -106,6 +119,11 @@ export class Draft {
   /** Returns whether a colleague has just typed a character of `node` from `from` to `to`. */
   hasRemoteKey(node: PageNode, from: number, to: number): boolean {
     return this.session.remoteKeys.countRecent(node, from, to) > 0;
+  }
+
+  /** Whether a colleague is typing in the caret's node, without a pause. */
+  get hasLiveTypist(): boolean {
+    return this.session.remoteKeys.hasArrival(this.node, MAX_PAUSE_MILLIS);
   }
 
   get hasChanges(): boolean {
@@ -232,9 +250,30 @@ export class Draft {
     const [shown] = findRanges(node.runs, removal.removed);
     const { cursor } = run;
     this.run = { ...continueRun(cursor, "", node.text), isAtEnd: run.isAtEnd };
+    this.run.leadingLine = run.leadingLine && shortenLine(run.leadingLine, removal.removed);
     this.addSplice({ kind: "splice", text: "", source: createLocalId(), cursor, ...removal });
     this.setCaret((this.runEnd = createTextPosition(node.id, shown?.from ?? from.offset)));
     return true;
+  }
+
+  /** Removes `line` from the caret's node. The next key continues its cursor. */
+  removeLeadingLine(line: LeadingLine): void {
+    const { node } = this;
+    const removal = {
+      ...describeLineVersion(line, node, 0),
+      removed: sliceRuns(line.typed.runs, 0),
+      cursor: line.cursor,
+    };
+    this.run = continueRun(line.cursor, "", node.text);
+    this.run.leadingLine = createLeadingLine(node.id, line.tail, line.cursor);
+    this.addSplice({
+      kind: "splice",
+      text: "",
+      source: createLocalId(),
+      isSentAlone: true,
+      ...removal,
+    });
+    this.setCaret((this.runEnd = createTextPosition(node.id, 0)));
   }
 
   /** Gives the text from `position` on, and the children, to a new sibling. Returns its id. */
@@ -252,7 +291,10 @@ export class Draft {
   splitOwnText(position: Position): NodeId {
     const id = createLocalId();
     const anchor = createAnchor(this.model, position);
-    this.addChange({ kind: "splitText", anchor, id, seen: this.copyText(position.node) });
+    const { node, offset } = position;
+    const run = this.findRunAt(node, offset);
+    const cursor = run && resumeRun(run, this.getNode(node), offset, offset)?.cursor;
+    this.addChange({ kind: "splitText", anchor, id, seen: this.copyText(node), cursor });
     return id;
   }
 
@@ -315,7 +357,7 @@ export class Draft {
   private spliceText(node: NodeId, from: number, to: number, text: string): void {
     const { runs, text: old } = this.getNode(node);
     const last = this.getLastUnsentIntent();
-    const previous = isAtPosition(this.runEnd ?? this.to, node, to) ? this.run : undefined;
+    const previous = this.findRunAt(node, to);
     const run = (previous && resumeRun(previous, this.getNode(node), from, to)) ?? {
       cursor: createLocalId(),
     };
@@ -323,35 +365,48 @@ export class Draft {
     this.run = continueRun(cursor, text, old.slice(0, from) + text + old.slice(to));
     this.run.isAtEnd = to === old.length || previous?.isAtEnd;
     this.runEnd = createTextPosition(node, from + text.length);
+    const anchor = createAnchor(this.model, createTextPosition(node, from));
+    const removed = sliceRuns(runs, from, to);
+    const seen = this.copyText(node);
+    const previousLine = this.inserted ? undefined : previous?.leadingLine;
+    const origin =
+      from === to
+        ? ((previousLine && findUnsavedLineVersion(previousLine, this.getNode(node))) ??
+          findContestedOrigin(run, anchor, seen.text) ??
+          findHiddenVersion(run, this.getNode(node), to))
+        : undefined;
+    const line =
+      previousLine ??
+      (to === 0 && old !== "" ? createLeadingLine(node, origin?.seen ?? seen, cursor) : undefined);
+    this.run.leadingLine = line && shortenLine({ ...line, cursor }, removed);
+    const source = createLocalId();
+    this.inserted = { source, start: 0, length: text.length };
     if (last?.kind === "splice" && !last.insertedMarks) {
       const [own] = findRanges(runs, [{ source: last.source, start: 0, length: last.text.length }]);
       if (own && own.from <= from && to <= own.to) {
         const merged = last.text.slice(0, from - own.from) + text + last.text.slice(to - own.from);
         if (to < own.to || last.cursor !== cursor) this.run = undefined;
+        this.inserted = { source: last.source, start: from - own.from, length: text.length };
         this.session.withdrawIntents(1);
         if (merged !== "" || last.removed.length > 0) this.addSplice({ ...last, text: merged });
         return;
       }
     }
-    const anchor = createAnchor(this.model, createTextPosition(node, from));
-    const removed = sliceRuns(runs, from, to);
-    const seen = this.copyText(node);
-    const origin =
-      from === to
-        ? (findContestedOrigin(run, anchor, seen.text) ??
-          findHiddenVersion(run, this.getNode(node), to))
-        : undefined;
     this.addSplice({
       kind: "splice",
       anchor,
       removed,
       text,
-      source: createLocalId(),
+      source,
       seen,
       cursor,
       followsDeletion: previous?.unfinishedWord?.isDeletion,
       ...origin,
     });
+  }
+
+  private findRunAt(node: NodeId, offset: number): TypingRun | undefined {
+    return isAtPosition(this.runEnd ?? this.to, node, offset) ? this.run : undefined;
   }
 
   private addSplice(splice: Extract<Change, { kind: "splice" }>): void {
@@ -361,10 +416,11 @@ export class Draft {
 
   /** Returns the run of typing that the next key at the caret continues, if any. */
   findContinuedRun(): TypingRun | undefined {
-    const { runEnd: end } = this;
-    return end && this.isCollapsed && isAtPosition(this.from, end.node, end.offset)
-      ? this.run
-      : undefined;
+    const { run, runEnd: end } = this;
+    if (!end || !this.isCollapsed || !isAtPosition(this.from, end.node, end.offset))
+      return undefined;
+    if (!run?.leadingLine || !this.inserted) return run;
+    return { ...run, leadingLine: extendLine(run.leadingLine, this.node, this.inserted) };
   }
 
   private copyText(node: NodeId): SeenText {

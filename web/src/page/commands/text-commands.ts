@@ -19,12 +19,15 @@ import { findBlock, insertBlock, PARAGRAPH } from "./block-commands";
 import { deleteSelection } from "./delete-selection";
 import type { Command, Draft } from "./draft";
 import { canJoin, hasNoContent, isEmpty, joinText } from "./joins";
+import { separateFromJunctions } from "./junctions";
+import { findContestedContent } from "./leading-line";
 import { isItem } from "./list-commands";
 import { isCellValue, moveToCellBelow } from "./table-commands";
 import { replaceWithinValue } from "./value-marks";
 
 /** Replaces the selection. If that cannot be deleted, `text` goes before it, so no key is lost. */
 export function insertText(draft: Draft, text: string, marks: readonly Mark[] = []): void {
+  separateFromJunctions(draft, text);
   if (!isSameField(draft.from, draft.to) && !deleteSelection(draft, "replace")) {
     if (draft.unconfirmedDeletion) return;
     draft.setCaret(draft.from);
@@ -51,6 +54,8 @@ export function moveTailToParagraph(draft: Draft): NodeId {
 export const deleteBackward: Command = (draft) => {
   if (!draft.isCollapsed || draft.isSelectionAltered) return void deleteSelection(draft, "delete");
   if (draft.removeHiddenKey()) return;
+  // A colleague has just made the join that this key asks for.
+  if (draft.junctions.isAtStart) return draft.setCaret(draft.from);
   if (draft.from.offset > 0) return false;
   const field = draft.from;
   const previous = draft.fields[draft.indexOf(field) - 1];
@@ -65,6 +70,7 @@ export const deleteBackward: Command = (draft) => {
 /** The Delete key. */
 export const deleteForward: Command = (draft) => {
   if (!draft.isCollapsed || draft.isSelectionAltered) return void deleteSelection(draft, "delete");
+  if (draft.junctions.isAtEnd) return draft.setCaret(draft.from);
   if (draft.from.offset < draft.getText(draft.from).length) return false;
   const next = draft.fields[draft.indexOf(draft.from) + 1];
   if (next && canJoin(draft, draft.from, next)) joinText(draft, draft.from, next);
@@ -109,6 +115,7 @@ function splitAtSelection(draft: Draft): void {
   if (!parent || role === "section" || (isAdmonition(role) && isAtEnd)) {
     return draft.setCaret(createTextPosition(draft.insertNode(node.id, null, PARAGRAPH).id, 0));
   }
+  if (moveContestedLine(draft)) return;
   if (from.offset === 0 && !isAtEnd) return insertLineAbove(draft);
   const isEmptyLast = isEmpty(draft, node) && getSiblingId(model, node, 1) === null;
   if (isEmptyLast && (role === "item" || isAdmonition(getRole(parent)))) {
@@ -145,6 +152,26 @@ function splitAtSelection(draft: Draft): void {
 
 function insertItemAfter(draft: Draft, { id, parent, type }: PageNode): void {
   draft.setCaret(createTextPosition(draft.insertNode(parent!, id, { type }).id, 0));
+}
+
+/**
+ * Moves the run's leading line into a new node, if a colleague is typing before the same word.
+ * A split would store the conflict of their unfinished lines. Returns false if it does not apply.
+ */
+function moveContestedLine(draft: Draft): boolean {
+  const { node } = draft;
+  const line = draft.run?.leadingLine;
+  const content = line && findContestedContent(line, node, draft.hasLiveTypist);
+  if (!content || node.state !== "live" || node.label !== "") return false;
+  if (isAdmonition(getRole(node)) && hasXmlId(node)) return false;
+  const { type, attributes } = node;
+  draft.insertNode(node.parent!, getSiblingId(draft.model, node, -1), {
+    type,
+    attributes: omitIds(attributes),
+    ...content,
+  });
+  draft.removeLeadingLine(line);
+  return true;
 }
 
 /** The text keeps its node, and so its warnings, its substeps and the references to it. */

@@ -8,6 +8,7 @@ import type { PageNode } from "../model/page-model";
 import { findRanges, hasSameCharacters, sliceRuns } from "../model/runs";
 import { isLocalId, type Change, type SeenText } from "../sync/intents";
 import type { PageSession } from "../sync/session";
+import type { LeadingLine } from "./leading-line";
 
 interface SeenCaret {
   anchor: Anchor;
@@ -28,13 +29,15 @@ export interface TypingRun {
   wasHidden?: boolean;
   /** The latest splice's cursor and resulting text, if it ended in a word or only deleted. It outlasts a pause. */
   unfinishedWord?: { cursor: string; text: string; isDeletion: boolean };
+  /** Present if the first key was at the start of a text. It outlasts a pause. */
+  leadingLine?: LeadingLine;
 }
 
 /** This long after a colleague's last key at the caret, the user has seen the result. */
 const REACTION_MILLIS = 1000;
 
 /** After a longer pause, the user types in the text that the page shows. */
-const MAX_PAUSE_MILLIS = 3000;
+export const MAX_PAUSE_MILLIS = 3000;
 
 /** Returns the run after a splice of `cursor` that inserted `inserted` and gave `text`. */
 export function continueRun(cursor: string, inserted: string, text: string): TypingRun {
@@ -149,6 +152,7 @@ export function renewRun(run: TypingRun, session: PageSession, anchor: Anchor): 
     ...startRun(session, anchor),
     unfinishedWord: run.unfinishedWord,
     ownVersion: run.ownVersion,
+    leadingLine: run.leadingLine,
     wasHidden,
     ...(run.isAtEnd && { isAtEnd: true }),
   });
@@ -163,7 +167,13 @@ export function startRun(session: PageSession, anchor: Anchor): TypingRun {
   const node = session.model.nodes.get(anchor.node);
   const cursor = createRandomKey();
   if (!node || anchor.field !== "text") return { cursor };
-  const seen = { text: node.text, runs: sliceRuns(node.runs, 0) };
+  // Otherwise the first key would join a word of the colleague's unfinished leading line.
+  const start = anchor.offset === 0 ? session.remoteKeys.countPrepended(node, REACTION_MILLIS) : 0;
+  const seen = { text: node.text.slice(start), runs: sliceRuns(node.runs, start) };
+  if (start > 0) {
+    const origin = { anchor: createTextAnchor(node.id, seen.runs, 0), seen };
+    return { cursor, changeMillis: Date.now(), origin };
+  }
   const revision = session.queue.intents.length > 0 ? undefined : node.revision;
   const isAtEnd = anchor.offset === node.text.length;
   return { cursor, isAtEnd, origin: { anchor: structuredClone(anchor), seen, revision } };

@@ -19,6 +19,8 @@ export interface Anchor extends Position {
   left: Run[];
   /** The character after it, which decides if the one directly before it is gone. */
   right: Run[];
+  /** Whether a colleague has since put other text directly behind it. See junctions.ts. */
+  precedesJunction?: boolean;
 }
 
 export interface AnchoredSelection {

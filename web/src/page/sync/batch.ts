@@ -106,15 +106,26 @@ export function createNodeAliases(batch: Batch, reply: EditReply): Aliases {
 export function addTextAlias(aliases: Aliases, first: Intent, page: PageReply): void {
   if (first.kind !== "splice" || !page.editStart) return;
   const { source, start } = page.editStart;
-  const forward = [{ source, start, length: first.text.length }];
+  const { length } = first.text;
   // A merge can give the forward number to the space that it adds beside a backward run.
-  const isForward = page.nodes.some(({ runs, text }) =>
-    findRanges(runs, forward).some(({ from, to }) => first.text.includes(text.slice(from, to))),
-  );
-  aliases.set(first.source, {
-    id: source,
-    shift: isForward ? start : 1 - start - first.text.length,
-  });
+  const isShown = (shift: number) =>
+    page.nodes.some(({ runs, text }) =>
+      findRanges(runs, [{ source, start: shift, length }]).some(({ from, to }) =>
+        first.text.includes(text.slice(from, to)),
+      ),
+    );
+  const backwardStart = 1 - start - length;
+  const shift =
+    [start, backwardStart].find(isShown) ??
+    (precedesOwnText(first.anchor, source) ? backwardStart : start);
+  aliases.set(first.source, { id: source, shift });
+}
+
+/** Whether the peer numbers text that `source` inserts at `anchor` backwards; a conflict may hide it. */
+function precedesOwnText({ left, right: [next] }: Anchor, source: string): boolean {
+  const last = left.at(-1);
+  if (next?.source !== source) return false;
+  return last?.source !== source || Math.abs(last.start + last.length - 1) < Math.abs(next.start);
 }
 
 /** Only the first operation of an edit may insert text, because only its identities are known. */
@@ -125,7 +136,7 @@ function canJoinBatch(intent: Intent, first: Intent, localIds: Set<string>) {
     intent.sharedMillis === first.sharedMillis &&
     // The peer refuses a join if others have separated its nodes, and nothing else may be lost then.
     [first, intent].every(({ kind }) => !["table", "undo", "joinText"].includes(kind)) &&
-    !(intent.kind === "splice" && intent.text !== "") &&
+    !(intent.kind === "splice" && (intent.text !== "" || intent.isSentAlone)) &&
     !(intent.kind === "splitText" && !intent.seen) &&
     !mentionsAny(intent, localIds)
   );
@@ -162,7 +173,7 @@ function createSeenOperation(
   const { node, offset } = intent.anchor;
   if (intent.kind === "splitText") {
     createdIds.push(intent.id);
-    return { op: "splitText", node, offset, revision };
+    return { op: "splitText", node, offset, revision, cursor: intent.cursor };
   }
   const runs = intent.kind === "mark" ? intent.runs : intent.removed;
   const count = runs.reduce((sum, { length }) => sum + length, 0);
@@ -207,7 +218,9 @@ function createOperations(model: PageModel, intent: Intent, createdIds: NodeId[]
       const { id, parent, type, state, revision } = model.nodes.get(position.node)!;
       createdIds.push(intent.id);
       if (state === "live")
-        return [{ op: "splitText", node: id, offset: position.offset, revision }];
+        return [
+          { op: "splitText", node: id, offset: position.offset, revision, cursor: intent.cursor },
+        ];
       // Only a live node can be split, but what is typed next still needs its node.
       return [{ op: "insert", parent: parent!, after: id, node: { type } }];
     }

@@ -47,6 +47,8 @@ export type Change =
       revision?: string;
       /** Whether the previous splice of `cursor` only deleted. */
       followsDeletion?: boolean;
+      /** Whether it needs an edit of its own: in any other, the peer ignores `cursor`. */
+      isSentAlone?: boolean;
       removed: Run[];
       text: string;
       source: string;
@@ -54,7 +56,7 @@ export type Change =
       insertedMarks?: Mark[];
       seen?: SeenText;
     }
-  | { kind: "splitText"; anchor: Anchor; id: NodeId; seen?: SeenText }
+  | { kind: "splitText"; anchor: Anchor; id: NodeId; seen?: SeenText; cursor?: string }
   /** `anchor` is at the end of the text that `node`, with the characters `runs`, is appended to. */
   | { kind: "joinText"; anchor: Anchor; node: NodeId; runs?: Run[]; isSibling?: boolean }
   /** Null `attributes` remove the marks of `type`. On a part of a number, it has `anchor` and `seen`. */

@@ -8,7 +8,7 @@ export const MAX_LIVE_MILLIS = 10_000;
 export class RemoteKeys {
   /** The characters that arrived with the latest read. */
   private latestRuns: Run[] = [];
-  private arrivals: { runs: Run[]; timeMillis: number }[] = [];
+  private arrivals: { runs: Run[]; timeMillis: number; precedesBreak?: boolean }[] = [];
 
   /** Records the characters that `current` has and `previous` lacks, except those of `ownSource`. */
   recordRead(previous: PageModel, current: PageModel, ownSource: string | undefined): void {
@@ -30,6 +30,9 @@ export class RemoteKeys {
     this.latestRuns = runs;
     this.arrivals = this.listArrivals();
     if (runs.length > 0) this.arrivals.push({ runs, timeMillis: Date.now() });
+    if (previous.nodes.size !== current.nodes.size) {
+      for (const arrival of this.arrivals) arrival.precedesBreak = true;
+    }
   }
 
   /** Returns how many of the characters of `node` from `from` to `to` have just arrived. */
@@ -37,6 +40,30 @@ export class RemoteKeys {
     const recentRuns = this.listArrivals().flatMap(({ runs }) => runs);
     const olderRuns = subtractRuns(sliceRuns(node.runs, from, to), recentRuns);
     return olderRuns.reduce((count, { length }) => count - length, to - from);
+  }
+
+  /**
+   * Returns how many characters at the start of `node` a colleague has typed before older text, or 0
+   * if the last of them arrived over `maxAgeMillis` ago.
+   */
+  countPrepended(node: PageNode, maxAgeMillis: number): number {
+    let count = 0;
+    let timeMillis = -Infinity;
+    for (const arrival of this.listArrivals()) {
+      const ranges = findRanges(node.runs, arrival.runs);
+      const range = ranges.find(({ from, to }) => from === 0 || (from <= count && count < to));
+      // The peer has no version that lacks these characters but has a later split or join.
+      if (range && arrival.precedesBreak) return 0;
+      if (range) [count, timeMillis] = [range.to, arrival.timeMillis];
+    }
+    return count < node.text.length && Date.now() - timeMillis <= maxAgeMillis ? count : 0;
+  }
+
+  /** Returns whether a character of `node` arrived at most `maxAgeMillis` ago. */
+  hasArrival(node: PageNode, maxAgeMillis: number): boolean {
+    return this.listArrivals(maxAgeMillis).some(
+      ({ runs }) => findRanges(node.runs, runs).length > 0,
+    );
   }
 
   /** Returns whether the latest read has added a character to `node` from `from` to `to`. */
@@ -49,14 +76,20 @@ export class RemoteKeys {
    * Otherwise a caret that was set after an unfinished word would be inside the finished one.
    */
   skipContinuedWord(node: PageNode, offset: number): number {
+    const isUnfinished = offset > 0 && this.countRecent(node, offset - 1, offset) > 0;
+    return isUnfinished ? this.skipLatestWordPart(node, offset) : offset;
+  }
+
+  /** Returns `offset`, moved behind the keys with which the latest read extends the word before it. */
+  skipLatestWordPart(node: PageNode, offset: number): number {
     const isWordPart = (index: number) => /\S/.test(node.text.charAt(index));
-    if (!isWordPart(offset - 1) || this.countRecent(node, offset - 1, offset) === 0) return offset;
+    if (!isWordPart(offset - 1)) return offset;
     let end = offset;
     while (isWordPart(end) && this.hasLatest(node, end, end + 1)) end++;
     return end;
   }
 
-  private listArrivals() {
-    return this.arrivals.filter(({ timeMillis }) => Date.now() - timeMillis <= MAX_LIVE_MILLIS);
+  private listArrivals(maxAgeMillis = MAX_LIVE_MILLIS) {
+    return this.arrivals.filter(({ timeMillis }) => Date.now() - timeMillis <= maxAgeMillis);
   }
 }

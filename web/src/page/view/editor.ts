@@ -16,6 +16,13 @@ import {
   toggleChosenFormat,
   toggleFormat,
 } from "../commands/format-commands";
+import {
+  findJunctions,
+  renewEnds,
+  separateComposition,
+  separateFromJunctions,
+} from "../commands/junctions";
+import type { Junctions } from "../commands/junctions";
 import { insertText } from "../commands/text-commands";
 import type { EditedValue } from "../commands/value-marks";
 import { findCaretOffset, renewRun, startRun, type TypingRun } from "../commands/typing-run";
@@ -75,7 +82,12 @@ export class Editor {
   /** It ends when `selection` is replaced. */
   private caretRun: { selection: AnchoredSelection; run: TypingRun } | null = null;
   private typing: { group: string; timeMillis: number } | null = null;
-  private composition: { start: Position; end?: Position; formats: Set<Format> } | null = null;
+  private composition: {
+    start: Position;
+    end?: Position;
+    formats: Set<Format>;
+    junctions?: Junctions;
+  } | null = null;
   private readonly cache = new RenderCache<Node[]>();
   private readonly deletionPrompt = new DeletionPrompt((deletion) =>
     this.listener.confirmDeletion(deletion),
@@ -242,7 +254,9 @@ export class Editor {
         ? skipInsertedWordPart(model, this.selection!.head, head)
         : findCaretOffset(run, this.session, head);
     }
-    this.selection = { anchor: createAnchor(model, anchor), head: createAnchor(model, head) };
+    this.selection = isRestored
+      ? { anchor: createAnchor(model, anchor), head: createAnchor(model, head) }
+      : renewEnds(this.session, this.selection!, anchor, head);
     this.caretRun = run && {
       selection: this.selection,
       run: renewRun(run, this.session, this.selection.head),
@@ -466,6 +480,11 @@ export class Editor {
     const formats = this.listActiveFormats();
     const draft = this.createDraft(true, range);
     if (!draft) return;
+    if (this.composition) {
+      this.composition.junctions ??= draft.junctions;
+      draft.junctions = {};
+    }
+    separateFromJunctions(draft, text);
     const { offset } = draft.getExtent().start;
     insertText(draft, text);
     if (this.composition) this.composition.end = draft.from;
@@ -512,6 +531,7 @@ export class Editor {
     if (isAtCaret && this.caretRun?.selection === this.selection) draft.run = this.caretRun.run;
     const textEnd = isTyping ? undefined : this.findTextEnd(draft);
     draft.isSelectionAltered = isSelectionAltered(this.chosenFields, draft.getExtent());
+    draft.junctions = findJunctions(this.session.model, this.selection, ...range);
     draft.editedValue = this.editedValue;
     draft.confirmedDeletion = this.deletionPrompt.confirmedSize;
     return draft;
@@ -597,8 +617,9 @@ export class Editor {
     if (!composition || (this.view.composing && this.view.hasFocus())) return;
     const draft = this.createDraft(true);
     // A click that ends the composition has moved the caret by now.
-    const { start, end, formats } = composition;
+    const { start, end, formats, junctions } = composition;
     if (draft && end) setFormats(draft, { ...end, from: start.offset, to: end.offset }, formats);
+    if (draft && end && junctions) separateComposition(draft, start, end, junctions);
     this.composition = this.chosenFormats = null;
     this.session.setPaused(false);
     if (draft) this.finishDraft(draft);

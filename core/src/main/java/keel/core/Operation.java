@@ -54,12 +54,18 @@ public sealed interface Operation {
   record Split(Id node, Id at, @Nullable String label) implements Operation {}
 
   /** Gives the text from {@code offset} on to a new next sibling. The children stay. */
-  record SplitText(Id node, int offset, @Nullable String revision) implements Operation {
+  record SplitText(Id node, int offset, @Nullable String revision, @Nullable String cursor)
+      implements Operation {
     /**
      * Set on the sibling if the node or one of its marks has an {@code id}, so that a content
      * reference can find the rest of its target. The value is the node's {@code id}, or empty.
      */
     public static final String ORIGIN_ATTRIBUTE = "keel-split-from";
+
+    /** Creates a split that continues no {@link Splice#cursor cursor}. */
+    public SplitText(Id node, int offset, @Nullable String revision) {
+      this(node, offset, revision, null);
+    }
   }
 
   /**

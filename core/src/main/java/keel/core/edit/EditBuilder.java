@@ -90,7 +90,7 @@ public final class EditBuilder {
   private final EditContext edit;
   private final Workspace workspace;
 
-  /** That of the splice which is the only operation. */
+  /** That of the splice or split which is the only operation. */
   private @Nullable String cursor;
 
   private List<Operation> requestedOperations = List.of();
@@ -237,9 +237,7 @@ public final class EditBuilder {
               set.previous());
       case Operation.Split split ->
           splits.splitChildren(edit.getNode(split.node()), edit.getNode(split.at()), split.label());
-      case Operation.SplitText split ->
-          splitText(
-              texts.findSplitPoint(edit.getNode(split.node()), split.offset(), split.revision()));
+      case Operation.SplitText split -> applyTextSplit(split);
       case Operation.JoinText join ->
           joinText(edit.getNode(join.node()), edit.getNode(join.target()));
       case Operation.AddMark add ->
@@ -318,6 +316,16 @@ public final class EditBuilder {
 
   private Releases readReleases() {
     return new Releases(edit.nodes.getNode(workspace.summary().rootId), edit.sites);
+  }
+
+  private void applyTextSplit(Operation.SplitText split) {
+    Node node = edit.getNode(split.node());
+    Runnable ownSplit = cursors.planOwnSplit(node, cursor, splits::splitText);
+    if (ownSplit == null) {
+      splitText(texts.findSplitPoint(node, split.offset(), split.revision()));
+    } else {
+      textReverter.changeBreak(ownSplit);
+    }
   }
 
   private void splitText(TextCursor cursor) {

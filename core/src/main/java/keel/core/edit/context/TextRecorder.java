@@ -65,6 +65,7 @@ public final class TextRecorder {
 
   private final Map<Long, Integer> nextGenerations = new HashMap<>();
   private long lastMergeId = PackedIds.NONE;
+  private boolean storesMergeAtSplit = true;
 
   TextRecorder(EditContext edit) {
     this.edit = edit;
@@ -73,6 +74,15 @@ public final class TextRecorder {
   /** Makes the stored text of {@code node}, and of all that is connected to it, the shown text. */
   public void openText(Node node) {
     storeResolution(resolveUnopened(node));
+  }
+
+  /**
+   * Runs {@code split} of a text without joins, and leaves it unopened. The caller writes a head.
+   */
+  public void runWithoutStoringMerge(Runnable split) {
+    storesMergeAtSplit = false;
+    split.run();
+    storesMergeAtSplit = true;
   }
 
   private @Nullable TextResolution resolveUnopened(Node node) {
@@ -145,7 +155,7 @@ public final class TextRecorder {
    * ascend.
    */
   void recordStep(long nodeId, Entry entry, Runnable step) {
-    boolean changesBreak = entry.kind() == EntryKind.TEXT_BOUNDARY;
+    boolean changesBreak = storesMergeAtSplit && entry.kind() == EntryKind.TEXT_BOUNDARY;
     if ((entry.kind() == EntryKind.TARGET || entry.kind() == EntryKind.DELETE)
         && !changedMembers.contains(nodeId)
         && Joins.wasJoined(edit.nodes, edit.nodes.getNode(nodeId))) {

@@ -2,6 +2,7 @@ package keel.core.edit.text;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import keel.core.Mark;
 import keel.core.Operation;
 import keel.core.conflict.TextConflicts;
@@ -9,6 +10,7 @@ import keel.core.edit.context.Arguments;
 import keel.core.edit.context.EditContext;
 import keel.core.edit.context.Revision;
 import keel.core.edit.context.TextContext;
+import keel.core.edit.context.TextCursor;
 import keel.core.edit.text.TypingCursors.State;
 import keel.core.paragraph.NodeText;
 import keel.core.paragraph.TextDifference;
@@ -33,16 +35,22 @@ public record CursorOperations(
   private static final long MAX_KEY_INTERVAL_MICROS = 10_000_000;
 
   /**
-   * Returns the cursor of an edit that is one splice. Any other edit ends the cursors that it
-   * names.
+   * Returns the cursor of an edit that is one splice or split. Any other edit ends the cursors that
+   * it names.
    */
   public @Nullable String selectCursor(List<Operation> operations) {
     for (Operation operation : operations) {
-      if (operation instanceof Operation.Splice splice && splice.cursor() != null) {
+      String cursor =
+          switch (operation) {
+            case Operation.Splice splice -> splice.cursor();
+            case Operation.SplitText split -> split.cursor();
+            default -> null;
+          };
+      if (cursor != null) {
         if (operations.size() == (operations.getLast() instanceof Operation.Base ? 2 : 1)) {
-          return splice.cursor();
+          return cursor;
         }
-        revisions.cache.cursors.removeState(splice.cursor());
+        revisions.cache.cursors.removeState(cursor);
       }
     }
     return null;
@@ -88,6 +96,35 @@ public record CursorOperations(
         && splice.offset() == revisions.readCharacters(node, splice.revision()).length();
   }
 
+  /**
+   * Ends {@code cursor}, and returns the step that splits its own version with {@code splitter}, or
+   * null if the split applies to the merged text. Storing the merge would make a conflict with a
+   * colleague's unfinished word permanent, and move the split behind that word.
+   */
+  public @Nullable Runnable planOwnSplit(
+      Node node, @Nullable String cursor, Consumer<TextCursor> splitter) {
+    State state = cursor == null ? null : revisions.cache.cursors.findState(cursor);
+    if (cursor == null || state == null) {
+      return null;
+    }
+    revisions.cache.cursors.removeState(cursor);
+    if (node.isUndonePart()
+        || !isLatestOwnVersion(node, state)
+        || Joins.listConnectedFamilies(edit.nodes, node).stream()
+            .anyMatch(family -> family.hasKind(EntryKind.JOIN))
+        || !canRemove(state, 1)
+        || !hasUnstoredConflict(node)) {
+      return null;
+    }
+    Revision.Part part = state.text().findPartEndingAt(state.offset());
+    Node family = edit.nodes.getNode(part.family());
+    TextCursor point = TextCursor.transformOffset(family, part, state.offset(), false, edit.sites);
+    return () -> {
+      edit.texts.runWithoutStoringMerge(() -> splitter.accept(point));
+      replaceHead(family, state.head());
+    };
+  }
+
   /** Returns the version that {@code splice} extends, or null if it applies to the merged text. */
   private @Nullable State findOwnVersion(
       Node node, Operation.Splice splice, @Nullable State state) {
@@ -104,6 +141,7 @@ public record CursorOperations(
                 .equals(NodeText.of(edit.nodes, node).getTextRevision(edit.sites));
     if (state != null && isLatestOwnVersion(node, state)) {
       return canRemove(state, splice.deleteCount())
+              && removesNamedText(node, splice, state)
               && needsOwnVersion(node, splice, state, isOutdated)
               && !endsEqualReplacement(node, splice, state)
           ? state
@@ -114,6 +152,7 @@ public record CursorOperations(
       return isOutdated
               && state.text().node() == node.id
               && canRemove(state, splice.deleteCount())
+              && removesNamedText(node, splice, state)
               && !isInConflict(new TextLocation(state.text(), state.offset()))
           ? state
           : null;
@@ -287,6 +326,22 @@ public record CursorOperations(
       }
     }
     return heads.stream().anyMatch(head -> !state.head().covers(head.id()));
+  }
+
+  /**
+   * Returns whether a removal of over 2 code units has the same text before the cursor as in its
+   * revision. The own version may have a colleague's keys there, which the client has not seen.
+   */
+  private boolean removesNamedText(Node node, Operation.Splice splice, State state) {
+    int count = splice.deleteCount();
+    if (count <= 2
+        || splice.revision() == null
+        || !revisions.seenTexts.containsKey(splice.revision())) {
+      return true;
+    }
+    String seen = revisions.readCharacters(node, splice.revision()).toString();
+    String removed = state.text().toString().substring(state.offset() - count, state.offset());
+    return seen.startsWith(removed, splice.offset());
   }
 
   /** Returns whether one family still stores the {@code count} code units before the cursor. */

@@ -99,6 +99,12 @@ public final class TextOperations {
     String cursor = splice.cursor();
     TextLocation caret =
         previous == null ? null : unseenSplits.findCaretAfterSplit(node, splice, previous);
+    if (caret == null && cursor != null) {
+      TextLocation location = unseenSplits.findInSplitOffText(node, splice);
+      if (location != null) {
+        return insertText(location, splice);
+      }
+    }
     Bound removed = cursor == null ? null : unseenSplits.findFirstRemoved(node, splice);
     Bound end =
         caret == null

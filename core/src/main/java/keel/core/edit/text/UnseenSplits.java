@@ -40,6 +40,30 @@ record UnseenSplits(EditContext edit, EditRevisions revisions) {
             .noneMatch(each -> rest.contains(each.key(), edit.sites));
   }
 
+  /**
+   * Returns the location of {@code insertion} if the text that its client describes is now a whole
+   * other paragraph, because a line was typed before it and split off; or null.
+   */
+  @Nullable TextLocation findInSplitOffText(Node node, Operation.Splice insertion) {
+    String name = insertion.revision();
+    if (name == null || insertion.deleteCount() != 0 || !revisions.seenTexts.containsKey(name)) {
+      return null;
+    }
+    Revision seen = revisions.openRevision(node, name);
+    Arguments.checkRange(seen, insertion.offset(), insertion.offset());
+    if (seen.length() == 0) {
+      return null;
+    }
+    Revision.Part part = seen.findPartEndingAt(1);
+    TextLocation start =
+        TextLocation.ofKey(edit.nodes, part.family(), part.familyText().getKey(part.getIndex(0)));
+    return start.offset() == 0
+            && start.text().node() != node.id
+            && CharSequence.compare(seen, start.text()) == 0
+        ? new TextLocation(start.text(), insertion.offset())
+        : null;
+  }
+
   /** Returns the first character that {@code splice} removes, if it inserts none; or null. */
   TextOperations.@Nullable Bound findFirstRemoved(Node node, Operation.Splice splice) {
     if (splice.deleteCount() <= 0 || !splice.insert().isEmpty()) {

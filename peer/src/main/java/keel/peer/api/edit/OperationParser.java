@@ -101,7 +101,8 @@ final class OperationParser {
       case "split" ->
           new Operation.Split(takeId("node"), takeId("at"), takeNullableString("label"));
       case "splitText" ->
-          new Operation.SplitText(takeId("node"), takeInt("offset"), takeRevision());
+          new Operation.SplitText(
+              takeId("node"), takeInt("offset"), takeRevision(), takeNullableString("cursor"));
       case "joinText" -> new Operation.JoinText(takeId("node"), takeId("target"));
       case "text" -> createSplice();
       case "setAttribute" -> createSetAttribute();

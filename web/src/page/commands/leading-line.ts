@@ -1,0 +1,120 @@
+/**
+ * The text that a run has typed at the start of a paragraph. Until its Enter, it forms one word
+ * with the paragraph's first word, so two such lines conflict. See journal/own-version-split.md.
+ */
+import type { Mark, NodeId } from "../../api/types";
+import { createTextAnchor } from "../model/anchors";
+import type { PageNode } from "../model/page-model";
+import { findRanges, hasSameCharacters, shiftMarks, sliceRuns, type Run } from "../model/runs";
+import { hasSameMarkup } from "../model/vocabulary";
+import { isLocalId, type SeenText } from "../sync/intents";
+import { sliceMarks } from "../sync/preview";
+
+export interface LeadingLine {
+  node: NodeId;
+  /** The typed characters, including those that a conflict hides. */
+  typed: Required<SeenText>;
+  /** The paragraph before the first key. */
+  tail: SeenText;
+  /** The cursor of the latest key. */
+  cursor: string;
+}
+
+export function createLeadingLine(
+  node: NodeId,
+  { text, runs }: SeenText,
+  cursor: string,
+): LeadingLine {
+  return { node, typed: { text: "", runs: [], marks: [] }, tail: { text, runs }, cursor };
+}
+
+/** Returns `line` without `removed`, or undefined if those are not its last characters. */
+export function shortenLine(line: LeadingLine, removed: readonly Run[]): LeadingLine | undefined {
+  const { text, runs, marks } = line.typed;
+  const end = removed.reduce((offset, { length }) => offset - length, text.length);
+  if (end < 0 || !hasSameCharacters(sliceRuns(runs, end), removed)) return undefined;
+  const typed = {
+    text: text.slice(0, end),
+    runs: sliceRuns(runs, 0, end),
+    marks: sliceMarks(marks, 0, end),
+  };
+  return { ...line, typed };
+}
+
+/** Returns `line` with `inserted` and its marks appended, or undefined if `node` lacks it. */
+export function extendLine(
+  line: LeadingLine,
+  node: PageNode,
+  inserted: Run,
+): LeadingLine | undefined {
+  if (inserted.length === 0) return line;
+  const [range] = findRanges(node.runs, [inserted]);
+  if (!range) return undefined;
+  const { from, to } = range;
+  const { text, runs } = line.typed;
+  const marks: Mark[] = structuredClone(line.typed.marks);
+  for (const mark of shiftMarks(sliceMarks(node.marks, from, to), text.length)) {
+    const previous = marks.find((other) => other.to === mark.from && hasSameMarkup(other, mark));
+    if (previous) previous.to = mark.to;
+    else marks.push(mark);
+  }
+  const typed = {
+    text: text + node.text.slice(from, to),
+    runs: [...runs, ...sliceRuns(node.runs, from, to)],
+    marks,
+  };
+  return { ...line, typed };
+}
+
+/**
+ * Returns the content of `line` if a colleague is typing at the start of `node` too, but has not
+ * changed the line itself.
+ */
+export function findContestedContent(
+  line: LeadingLine,
+  node: PageNode,
+  hasLiveTypist: boolean,
+): { text: string; marks: Mark[] } | undefined {
+  const { text, runs, marks } = line.typed;
+  // The page previews an unsaved key behind the shown side, which may be the colleague's.
+  const savedRuns = runs.filter(({ source }) => !isLocalId(source));
+  const [shown = { from: 0, to: 0 }, other] = findRanges(node.runs, savedRuns);
+  const shownLength = shown.to - shown.from;
+  const shownRuns = sliceRuns(node.runs, shown.from, shown.to);
+  const hasConflict = node.conflicts?.some(({ kind }) => kind === "concurrent_text");
+  const isUnchanged =
+    !other &&
+    hasSameCharacters(shownRuns, hasConflict ? sliceRuns(runs, 0, shownLength) : savedRuns);
+  const isContested = hasConflict || (hasLiveTypist && !isAloneAtStart(line, node));
+  // After a join, the line belongs behind the text that precedes it.
+  if (node.joined?.includes(line.node)) return undefined;
+  if (text === "" || !isUnchanged || !isContested) return undefined;
+  const isShown = node.text.startsWith(text, shown.from);
+  return {
+    text,
+    marks: isShown ? sliceMarks(node.marks, shown.from, shown.from + text.length) : marks,
+  };
+}
+
+/** Returns the own version of `line` in `node`, with an anchor at `offset`. */
+export function describeLineVersion({ typed, tail }: LeadingLine, node: PageNode, offset: number) {
+  const seen = { text: typed.text + tail.text, runs: sliceRuns([...typed.runs, ...tail.runs], 0) };
+  return { anchor: createTextAnchor(node.id, seen.runs, offset), seen };
+}
+
+/**
+ * Returns the own version for the next key if all of `line` is unsaved, beside a colleague's text.
+ * The peer may order the two differently, so the previewed text may never exist.
+ */
+export function findUnsavedLineVersion(line: LeadingLine, node: PageNode) {
+  const { text, runs } = line.typed;
+  return runs.length > 0 &&
+    runs.every(({ source }) => isLocalId(source)) &&
+    !isAloneAtStart(line, node)
+    ? describeLineVersion(line, node, text.length)
+    : undefined;
+}
+
+function isAloneAtStart({ typed, tail }: LeadingLine, node: PageNode): boolean {
+  return node.text.startsWith(typed.text + tail.text.charAt(0));
+}
