@@ -13,9 +13,6 @@ replayed 14 checker seeds; the other verdicts rest on the tests' source and the 
 
 | Fault | Why it may not stay | Smallest remedy |
 | --- | --- | --- |
-| A join just before a first key gives "12340", or Backspace removes a digit | No conflict, plain use, no test | Keep the key from crossing an unseen join. |
-| Two new paragraphs at one start give "1250", or split the older text wrongly (`two-typists.spec.ts`) | Plain use. The hidden text alone could stay, but no side is shown to undo the wrong split. | Fix the split's offset, or test that a side has each text whole. |
-| Overtyping a number that is still being typed | Listed, but no test shows that the sides are whole. | That test, or a fix. |
 | Typing or undo at one paragraph's start fuses words, in 9 of 50 random runs (added in `36a11d17`) | Listed, but in plain use, and no test shows that the sides are whole. | That test, or a fix. |
 | `revertOfAChoiceAddsNoSpace`: "12 5" | Two people, a changed number, no diagnosis | Restore the exact text, or skip the revert. |
 | `resumedJoinAddsNoSpace`, seed 8010316 | The space divides a word that the join had formed, with no conflict. | List the version with the break as a side. |
