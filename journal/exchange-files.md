@@ -23,3 +23,17 @@ A hull can be without a network for 90 days. Files get lost, repeated, reordered
 - A device that imports its own file must not count that as a confirmation.
 
 The alternatives were reasoned about, not built.
+
+## Found by an independent test
+
+The report was first kept only by its importer, and other writers used its receipt, which lists no pictures or history gaps. After an interrupted import, their files never
+repaired those. An outdated file also replaced a later report. Reports are now polled like receipts, and the later one stays.
+
+400,000 nodes, three cores of a busy machine, one run:
+
+| Content | File | Link | Write | Import |
+| --- | --- | --- | --- | --- |
+| 60,000 edits | 2.77 MB | 2.76 MB | 1.2 s | 3.1 s |
+| The whole manual | 13.6 MB | 18.6 MB | 2.7 s | not measured |
+
+Two laptops that joined and left together had given the yard no receipt, so their first file had 13.2 MB in place of 2.8.

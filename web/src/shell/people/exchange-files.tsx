@@ -72,15 +72,24 @@ async function importFiles(api: ApiClient, files: File[]): Promise<Message[]> {
       (error: unknown) => reportFailure(file.name, error),
     );
   }
-  for (const [file, name] of namesById) {
-    await runJob(api, "/exchange/imports", { file }).then(
-      ({ deviceName, written, hasNewEdits }) =>
-        messages.push({
-          text: `Imported the file that ${deviceName} wrote ${formatTime(Date.parse(written))}.${hasNewEdits ? "" : " It had no new edit."}`,
-        }),
-      (error: unknown) => reportFailure(name, error),
-    );
+  const failures = new Map<string, unknown>();
+  // One file may have the edits on which another builds.
+  for (let previousCount = -1; previousCount !== namesById.size;) {
+    previousCount = namesById.size;
+    for (const file of [...namesById.keys()]) {
+      try {
+        const { deviceName, written, hasNewEdits } = await runJob(api, "/exchange/imports", {
+          file,
+        });
+        const text = `Imported the file that ${deviceName} wrote ${formatTime(Date.parse(written))}.`;
+        messages.push({ text: hasNewEdits ? text : `${text} It had no new edit.` });
+        namesById.delete(file);
+      } catch (error) {
+        failures.set(file, error);
+      }
+    }
   }
+  namesById.forEach((name, file) => reportFailure(name, failures.get(file)));
   return messages;
 }
 
@@ -102,8 +111,12 @@ export function ExchangeFiles({ api, devices }: { api: ApiClient; devices: Devic
       {isOpen && (
         <>
           <label class="form-field">
-            Write a file for
-            <select value={device} onChange={(event) => setDevice(event.currentTarget.value)}>
+            <span>Write a file for</span>
+            <select
+              class="text-field"
+              value={device}
+              onChange={(event) => setDevice(event.currentTarget.value)}
+            >
               <option value="">Choose a computer…</option>
               {devices.map(({ id, name }) => (
                 <option key={id} value={id}>
@@ -113,7 +126,7 @@ export function ExchangeFiles({ api, devices }: { api: ApiClient; devices: Devic
             </select>
           </label>
           <div>
-            <label>
+            <label class="check-field">
               <input type="checkbox" checked={hasParts} onChange={() => setHasParts(!hasParts)} />{" "}
               In parts for e-mail
             </label>
@@ -128,7 +141,7 @@ export function ExchangeFiles({ api, devices }: { api: ApiClient; devices: Devic
             Write file
           </button>
           <label class="form-field">
-            Import files
+            <span>Import files</span>
             <input
               type="file"
               multiple

@@ -3,9 +3,11 @@ package keel.cli;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -99,25 +101,39 @@ final class ExchangeCommand {
         pathsById.putIfAbsent(uploadFile(data.directory, file), file);
       } catch (PeerQuery.RefusedRequestException e) {
         exitCode = Failures.reportFailure(new IOException(file + ": " + e.getMessage()));
+      } catch (FileSystemException e) {
+        exitCode = Failures.reportFailure(e);
       }
     }
-    for (Map.Entry<String, Path> entry : pathsById.entrySet()) {
-      try {
-        JsonValues job = runJob(data.directory, "/exchange/imports?file=" + entry.getKey());
-        new StandardOutput()
-            .writeLine(
-                "Imported the file that %s wrote at %s: %s; pictures: %d"
-                    .formatted(
-                        job.getText("/deviceName"),
-                        job.getText("/written"),
-                        job.isTrue("/hasNewEdits") ? "its edits are merged" : "no new edit",
-                        job.getNumber("/pictureCount")));
-      } catch (PeerQuery.RefusedRequestException e) {
-        exitCode =
-            Failures.reportFailure(new IOException(entry.getValue() + ": " + e.getMessage()));
+    List<IOException> failures = new ArrayList<>();
+    // One file may have the edits on which another builds.
+    for (int previousCount = -1; previousCount != pathsById.size(); ) {
+      previousCount = pathsById.size();
+      failures.clear();
+      for (String fileId : List.copyOf(pathsById.keySet())) {
+        try {
+          printImport(runJob(data.directory, "/exchange/imports?file=" + fileId));
+          pathsById.remove(fileId);
+        } catch (PeerQuery.RefusedRequestException e) {
+          failures.add(new IOException(pathsById.get(fileId) + ": " + e.getMessage()));
+        }
       }
+    }
+    for (IOException failure : failures) {
+      exitCode = Failures.reportFailure(failure);
     }
     return exitCode;
+  }
+
+  private static void printImport(JsonValues job) throws IOException {
+    new StandardOutput()
+        .writeLine(
+            "Imported the file that %s wrote at %s: %s; pictures: %d"
+                .formatted(
+                    job.getText("/deviceName"),
+                    job.getText("/written"),
+                    job.isTrue("/hasNewEdits") ? "its edits are merged" : "no new edit",
+                    job.getNumber("/pictureCount")));
   }
 
   /** Returns the id that all parts of its file have. */

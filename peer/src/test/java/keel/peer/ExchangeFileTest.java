@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import keel.core.Blob;
 import keel.core.NodeContent;
 import keel.formats.importer.ImportedManual;
 import keel.peer.access.AdminKey;
@@ -111,6 +112,7 @@ class ExchangeFileTest {
     hull.close();
     hull = PeerFixture.startPeer(directory.resolve("hull"), null);
     importParts(hull, List.of(parts.get(3), parts.get(0), parts.get(1))).getJson();
+    importParts(hull, List.of(parts.get(2))).assertError(409, "invalid_file", "imported already");
     assertThat(hull.getExport("all")).isEqualTo(office.getExport("all"));
   }
 
@@ -169,6 +171,21 @@ class ExchangeFileTest {
       startExport(member, laptop, "").assertError(409, "access_refused", "revocation");
       assertThat(member.getExport("all")).contains("Accepted", "Secret").doesNotContain("Refused");
     }
+  }
+
+  @Test
+  void anotherWriterSendsThePicturesThatTheLatestFileLacked() throws Exception {
+    List<byte[]> olderFile = writeParts(hull, office, "");
+    byte[] content = {(byte) 0x89, 'P', 'N', 'G', 13, 10, 26, 10};
+    String picture = Blob.fromContent("image/png", content).sha256();
+    office.insertNode("root", "{'type':'image','attributes':{'blob':'" + picture + "'}}");
+    importParts(hull, writeParts(office, hull, "")).getJson();
+    office.storeBlob("image/png", content);
+
+    importParts(laptop, writeParts(hull, office, "")).getJson();
+    importParts(laptop, olderFile).getJson();
+    importParts(hull, writeParts(office, hull, "")).getJson();
+    assertThat(hull.sendGet("/blobs/" + picture).status()).isEqualTo(200);
   }
 
   @Test

@@ -9,6 +9,7 @@ import keel.core.EditRange;
 import keel.peer.access.Encodings;
 import keel.replication.version.Counters;
 import keel.replication.version.EditRanges;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a device durably stored when it wrote an exchange file.
@@ -27,6 +28,10 @@ record DeviceReport(
     Encodings.writeSet(writer, gaps, EditRanges::writeRange);
     Encodings.writeSet(writer, blobKeys, ByteWriter::writeLong);
     return writer.toByteArray();
+  }
+
+  static @Nullable DeviceReport decodeUnlessEmpty(byte[] bytes) {
+    return bytes.length == 0 ? null : decode(bytes);
   }
 
   static DeviceReport decode(byte[] bytes) {

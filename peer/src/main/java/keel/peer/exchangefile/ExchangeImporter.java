@@ -56,7 +56,9 @@ public final class ExchangeImporter {
             file,
             peer.callTask(peer.access()::getDeviceKey),
             peer.callTask(peer.access()::getPolicy))) {
-      return importRecords(envelope);
+      Result result = importRecords(envelope);
+      store.finishImport(fileId);
+      return result;
     } catch (GeneralSecurityException | MalformedDataException e) {
       throw ExchangeFileException.createInvalid("the file is invalid: " + e.getMessage());
     } finally {
@@ -106,12 +108,11 @@ public final class ExchangeImporter {
     return new Result(writer, writerName, report.millis(), hasNewEdits, pictureCount);
   }
 
-  /** The report of an outdated file replaces a later one, which only makes the next file larger. */
   private void recordReport(DeviceId writer, DeviceReport report) throws IOException {
     if (writer.equals(peer.callTask(peer.access()::getDeviceKey).getId())) {
       return; // Its own file confirms nothing to a device.
     }
-    store.writeReport(writer, report);
+    store.writeReport(writer.high(), report);
     Counters stored = report.computeStoredVersion();
     peer.callTask(
         () -> {

@@ -63,7 +63,10 @@ public final class ExchangeWriter {
 
   public Result writeFile(UUID fileId, long maxPartBytes)
       throws IOException, GeneralSecurityException {
-    DeviceReport stored = store.readReport(recipient.id());
+    DeviceReport stored =
+        DeviceReport.decodeUnlessEmpty(
+            peer.awaitTask(
+                () -> peer.replicator().getHoldings().findReport(recipient.id().high())));
     DeviceReport known = findLatestReport(stored);
     int pictureCount;
     try (OutputStream output = store.createEnvelope(fileId)) {
@@ -102,7 +105,10 @@ public final class ExchangeWriter {
     Receipt receipt =
         peer.awaitTask(() -> peer.replicator().getHoldings().findReceipt(recipient.id().high()))
             .orElse(null);
-    if (receipt != null && (stored == null || receipt.millis() > stored.millis())) {
+    if (receipt != null
+        && (stored == null
+            || (receipt.millis() > stored.millis()
+                && !receipt.counters().isCoveredBy(stored.version())))) {
       return new DeviceReport(
           receipt.millis(),
           0,

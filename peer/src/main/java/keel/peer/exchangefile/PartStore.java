@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
@@ -17,7 +16,6 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import keel.core.MalformedDataException;
 import keel.peer.access.Encodings;
-import keel.peer.link.DeviceId;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -126,11 +124,10 @@ public final class PartStore {
         output.write(Objects.requireNonNull(Segment.decode(bytes, fingerprint)).payload());
       }
     }
-    deleteRecursively(getIncomingPath(fileId));
     return envelope;
   }
 
-  private static void requireAllSegments(Layout layout, Set<Long> intactIndexes)
+  private void requireAllSegments(Layout layout, Set<Long> intactIndexes)
       throws ExchangeFileException {
     List<String> missingParts =
         LongStream.range(0, layout.segmentCount)
@@ -138,26 +135,45 @@ public final class PartStore {
             .mapToObj(index -> String.valueOf(index / layout.segmentsPerPart + 1))
             .distinct()
             .toList();
+    if (!missingParts.isEmpty() && Files.exists(getMarkerPath(layout.fileId))) {
+      throw ExchangeFileException.createInvalid(
+          "this is a part of a file that has been imported already");
+    }
     if (!missingParts.isEmpty()) {
       throw new ExchangeFileException(
           ExchangeFileException.Code.MISSING_PARTS,
-          "missing or damaged: part %s of %d; the intact data is kept, so import only that"
+          "its file is incomplete; import an intact copy of part %s of %d, since the others are kept"
               .formatted(String.join(", ", missingParts), layout.getPartCount()));
     }
   }
 
-  void writeReport(DeviceId device, DeviceReport report) throws IOException {
-    Files.write(getReportPath(device), Encodings.appendChecksum(report.encode()));
+  /** Discards the segments of a file that was imported. */
+  synchronized void finishImport(UUID fileId) throws IOException {
+    deleteRecursively(getIncomingPath(fileId));
+    Files.write(getMarkerPath(fileId), new byte[0]);
   }
 
-  /** Returns null if there is no intact report. */
-  @Nullable DeviceReport readReport(DeviceId device) throws IOException {
-    try {
-      return DeviceReport.decode(
-          Encodings.removeChecksum(Files.readAllBytes(getReportPath(device))));
-    } catch (NoSuchFileException | MalformedDataException e) {
-      return null;
+  /** Keeps {@code report}, unless the stored one is later and has all its edits. */
+  synchronized void writeReport(long deviceKey, DeviceReport report) throws IOException {
+    DeviceReport stored = DeviceReport.decodeUnlessEmpty(readReport(deviceKey));
+    if (stored == null
+        || stored.millis() <= report.millis()
+        || !report.version().isCoveredBy(stored.version())) {
+      Files.write(getReportPath(deviceKey), Encodings.appendChecksum(report.encode()));
     }
+  }
+
+  /** Returns no bytes if there is no intact report. */
+  public synchronized byte[] readReport(long deviceKey) {
+    try {
+      return Encodings.removeChecksum(Files.readAllBytes(getReportPath(deviceKey)));
+    } catch (IOException | MalformedDataException e) {
+      return new byte[0];
+    }
+  }
+
+  private Path getMarkerPath(UUID fileId) {
+    return directory.resolve(INCOMING_PREFIX + fileId + ".imported");
   }
 
   private Path getEnvelopePath(UUID fileId) {
@@ -168,8 +184,8 @@ public final class PartStore {
     return directory.resolve(INCOMING_PREFIX + fileId);
   }
 
-  private Path getReportPath(DeviceId device) {
-    return directory.resolve("report-" + device);
+  private Path getReportPath(long deviceKey) {
+    return directory.resolve("report-" + Long.toHexString(deviceKey));
   }
 
   private synchronized void deleteExpiredFiles() throws IOException {

@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import keel.core.ByteReader;
 import keel.core.ByteWriter;
@@ -112,6 +113,8 @@ public final class Holdings {
   private final BooleanSupplier lacksBlobs;
   private final ReceiptTable table = new ReceiptTable();
   private @Nullable Device device;
+  private LongFunction<CompletableFuture<byte[]>> reportSource =
+      _ -> CompletableFuture.completedFuture(new byte[0]);
   private long savedMillis = Member.NEVER;
 
   public Holdings(Context context, Polls polls, BooleanSupplier lacksBlobs) {
@@ -122,6 +125,7 @@ public final class Holdings {
         Polls.Topic.EDIT,
         question -> new Census(new Id(question.readLong(), question.readInt(Integer.MAX_VALUE))));
     polls.addTopic(Polls.Topic.RECEIPT, question -> new ReceiptSearch(table, question.readLong()));
+    polls.addTopic(Polls.Topic.REPORT, question -> createReportSearch(question.readLong()));
   }
 
   /**
@@ -183,16 +187,33 @@ public final class Holdings {
 
   /** Yields the latest receipt of a device that any reachable peer keeps. */
   public CompletableFuture<Optional<Receipt>> findReceipt(long deviceKey) {
-    CompletableFuture<Optional<Receipt>> result = new CompletableFuture<>();
+    ReceiptSearch search = new ReceiptSearch(table, deviceKey);
+    return pollForDevice(Polls.Topic.RECEIPT, deviceKey, search).thenApply(_ -> search.getLatest());
+  }
+
+  /**
+   * {@code source} yields this peer's report of a device key: no bytes, or a time and opaque ones.
+   */
+  public void setReportSource(LongFunction<CompletableFuture<byte[]>> source) {
+    reportSource = source;
+  }
+
+  /** Yields the latest report of a device that any reachable peer keeps, or no bytes. */
+  public CompletableFuture<byte[]> findReport(long deviceKey) {
+    ReportSearch search = createReportSearch(deviceKey);
+    return pollForDevice(Polls.Topic.REPORT, deviceKey, search).thenApply(_ -> search.getLatest());
+  }
+
+  private ReportSearch createReportSearch(long deviceKey) {
+    return new ReportSearch(reportSource.apply(deviceKey), context.scheduler);
+  }
+
+  private CompletableFuture<Void> pollForDevice(Polls.Topic topic, long deviceKey, Tally tally) {
+    CompletableFuture<Void> end = new CompletableFuture<>();
     ByteWriter question = new ByteWriter(Long.BYTES);
     question.writeLong(deviceKey);
-    ReceiptSearch search = new ReceiptSearch(table, deviceKey);
-    polls.startPoll(
-        Polls.Topic.RECEIPT,
-        question.toByteArray(),
-        search,
-        () -> result.complete(search.getLatest()));
-    return result;
+    polls.startPoll(topic, question.toByteArray(), tally, () -> end.complete(null));
+    return end;
   }
 
   /** Keeps a receipt that came in an exchange file, unless a later one of that copy is kept. */

@@ -28,7 +28,8 @@ public final class Polls {
   public enum Topic {
     BLOB,
     EDIT,
-    RECEIPT
+    RECEIPT,
+    REPORT
   }
 
   private static final int TIMEOUT_MILLIS = 4000;

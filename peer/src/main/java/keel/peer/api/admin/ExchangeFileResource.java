@@ -45,6 +45,14 @@ public final class ExchangeFileResource {
         new PartStore(
             dataDirectory,
             context.network().getAccessControl().getPolicy().computeManualFingerprint());
+    context
+        .network()
+        .getReplicator()
+        .getHoldings()
+        .setReportSource(
+            deviceKey ->
+                CompletableFuture.supplyAsync(
+                    () -> store.readReport(deviceKey), context.blobs().getWorker()));
   }
 
   public void startExport(Exchange exchange) {
