@@ -621,6 +621,87 @@ paths:
           description: Success
           content: { image/png: {}, image/jpeg: {}, image/gif: {}, image/webp: {}, image/svg+xml: {} }
         default: { $ref: "#/components/responses/Error" }
+  /api/v1/comments:
+    get:
+      operationId: listComments
+      summary: The comment threads, the oldest first
+      parameters:
+        - { $ref: "#/components/parameters/Subtree" }
+        - { name: subsections, in: query, description: "If false, `node` is a section, and its subsections are left out", schema: { type: boolean, default: true } }
+        - { name: status, in: query, schema: { enum: [open, resolved, all], default: open } }
+        - { name: mine, in: query, description: Selects the threads that concern the signed-in person, schema: { type: boolean } }
+        - { name: reader, in: query, description: The name for `mine` in a manual without people, schema: { type: string } }
+        - { $ref: "#/components/parameters/Limit" }
+        - { $ref: "#/components/parameters/Cursor" }
+      responses:
+        "200":
+          description: Success
+          content: { application/json: { schema: { $ref: "#/components/schemas/CommentPage" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/nodes/{id}/comments:
+    post:
+      operationId: addComment
+      summary: Comment on a node or on a part of its text
+      description: >-
+        A `quote` that the text does not have is 409 `stale_revision`.
+      parameters:
+        - { $ref: "#/components/parameters/Id" }
+        - { $ref: "#/components/parameters/IdempotencyKey" }
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/CommentRequest" } } }
+      responses:
+        "200":
+          description: Success
+          content: { application/json: { schema: { $ref: "#/components/schemas/CommentReceipt" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/comments/{id}/replies:
+    post:
+      operationId: addReply
+      summary: Add to a thread, which reopens a resolved one
+      parameters:
+        - { $ref: "#/components/parameters/Id" }
+        - { $ref: "#/components/parameters/IdempotencyKey" }
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/MessageRequest" } } }
+      responses:
+        "200":
+          description: Success
+          content: { application/json: { schema: { $ref: "#/components/schemas/CommentReceipt" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/comments/{id}/resolution:
+    post:
+      operationId: resolveComment
+      summary: Close a thread
+      parameters:
+        - { $ref: "#/components/parameters/Id" }
+        - { $ref: "#/components/parameters/IdempotencyKey" }
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/ResolutionRequest" } } }
+      responses:
+        "200":
+          description: Success
+          content: { application/json: { schema: { $ref: "#/components/schemas/CommentReceipt" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/comments/{id}/application:
+    post:
+      operationId: applyProposal
+      summary: Make the proposed replacement and close the thread, as one edit
+      description: >-
+        If any text or mark of the paragraph has changed, it is 409 `stale_revision`.
+      parameters:
+        - { $ref: "#/components/parameters/Id" }
+        - { $ref: "#/components/parameters/IdempotencyKey" }
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/ResolutionRequest" } } }
+      responses:
+        "200":
+          description: Success
+          content: { application/json: { schema: { $ref: "#/components/schemas/CommentReceipt" } } }
+        default: { $ref: "#/components/responses/Error" }
   /api/v1/people:
     get:
       operationId: listPeople
@@ -1865,6 +1946,50 @@ components:
       properties:
         items: { type: array, items: { $ref: "#/components/schemas/ListedPerson" } }
         spareKeys: { type: array, items: { $ref: "#/components/schemas/Credential" } }
+    MessageRequest:
+      type: object
+      required: [text]
+      properties: { text: { type: string, maxLength: 10000 }, author: { type: string } }
+    CommentRequest:
+      allOf: [{ $ref: "#/components/schemas/MessageRequest" }]
+      type: object
+      properties:
+        quote: { type: string, description: "The commented text. Without it, the comment is on the whole node." }
+        from: { type: integer, description: The offset of `quote`; needed if that occurs more than once }
+        replacement: { type: string, maxLength: 10000, description: Proposed in place of `quote` }
+    ResolutionRequest:
+      type: object
+      properties:
+        seen: { type: array, items: { type: string }, description: "The ids of the messages that the user saw; any other keeps the thread open. Default: all on this peer." }
+        author: { type: string }
+    CommentReceipt:
+      type: object
+      required: [edit]
+      properties: { edit: { type: string }, comment: { type: string, description: The id of a new thread } }
+    Message:
+      type: object
+      required: [id, author, timeMillis, text]
+      properties: { id: { type: string }, author: { type: string }, timeMillis: { type: integer, format: int64 }, text: { type: string } }
+    CommentThread:
+      type: object
+      required: [id, location, quote, from, to, messages]
+      properties:
+        id: { type: string }
+        location: { $ref: "#/components/schemas/Location" }
+        quote: { type: string }
+        from: { type: integer, description: "With `to`, the present range; empty for a whole node, or if the text is deleted" }
+        to: { type: integer }
+        replacement: { type: string }
+        isApplicable: { type: boolean, description: The paragraph is as it was at the proposal }
+        messages: { type: array, items: { $ref: "#/components/schemas/Message" } }
+        resolution: { $ref: "#/components/schemas/Message" }
+    CommentPage:
+      type: object
+      required: [items, totalCount, next]
+      properties:
+        items: { type: array, items: { $ref: "#/components/schemas/CommentThread" } }
+        totalCount: { type: integer }
+        next: { type: [string, "null"] }
     RevocationRequest:
       type: object
       required: [adminKey, devices, lostSince]

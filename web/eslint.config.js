@@ -8,8 +8,8 @@ const markupMessage = "Text from users must stay text: build nodes or set textCo
 
 /** A directory of src imports only from those before it, so they form no cycle. */
 const directoryOrder = `styles api common page/model page/sync page/commands page/pictures page/view
-  page/clipboard page shell/state shell/widgets shell/outline shell/people shell/review shell/publish
-  shell .`.split(/\s+/);
+  page/clipboard page shell/state shell/widgets shell/outline shell/people shell/review
+  shell/control shell/publish shell .`.split(/\s+/);
 
 function findLayer(path) {
   const directory = relative(resolve(import.meta.dirname, "src"), dirname(path));

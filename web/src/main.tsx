@@ -6,6 +6,7 @@ import "./styles/changes.css";
 import "./styles/join.css";
 import "./styles/publish.css";
 import "./styles/people.css";
+import "./styles/control.css";
 import "./styles/print.css";
 import { render } from "preact";
 import { ApiClient, ApiError } from "./api/client";

@@ -1,6 +1,7 @@
 import { useSignalEffect } from "@preact/signals";
 import { useLayoutEffect, useRef } from "preact/hooks";
 import logoUrl from "../styles/logo.svg";
+import { CommentButton } from "./control/comments";
 import { Dialogs, Notices } from "./dialogs";
 import { Guide } from "./guide";
 import { handleGlobalKey } from "./keyboard";
@@ -94,6 +95,7 @@ function LocationBar({ workspace }: { workspace: Workspace }) {
         <span aria-current="page">{formatTitle(section)}</span>
       </nav>
       <AvatarGroup names={neighbors.map(({ name }) => name)} limit={5} />
+      <CommentButton workspace={workspace} section={section.id} />
       <IconButton
         icon="printer"
         label="Print or export"

@@ -22,6 +22,7 @@ const GENERAL_SHORTCUTS = [
   ["Edits by everyone", "Alt+6"],
   ["Find and replace", "Alt+7"],
   ["Releases", "Alt+8"],
+  ["Comments", "Alt+9"],
   ["This help", "Ctrl+/"],
 ];
 

@@ -36,8 +36,7 @@ export function handleGlobalKey(workspace: Workspace, event: KeyboardEvent): voi
   const panel = PANELS.find((_, index) => shortcut === `Alt+${index + 1}`);
   const isInReview = (event.target as Element).matches("#review-panel, #review-panel :not(input)");
   const direction = isInReview ? UNDO_DIRECTIONS.get(shortcut) : undefined;
-  if (panel && !workspace.viewer.view.value)
-    workspace.panel.value = workspace.panel.value === panel.name ? null : panel.name;
+  if (panel && !workspace.viewer.view.value) workspace.togglePanel(panel.name);
   else if (shortcut === "Ctrl+K") document.getElementById("search-field")!.focus();
   else if (shortcut === "Ctrl+/") workspace.feedback.openDialog({ kind: "help" });
   else if (shortcut === "F6") focusNextArea(workspace, 1);

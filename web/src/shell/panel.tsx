@@ -1,5 +1,6 @@
 import { untracked, useSignalEffect } from "@preact/signals";
 import { useLayoutEffect, useRef } from "preact/hooks";
+import { CommentList } from "./control/comments";
 import { preferences } from "./state/preferences";
 import { ReleaseList } from "./publish/releases";
 import { Icon, IconButton } from "./widgets/icon";
@@ -13,7 +14,7 @@ import { PeopleList } from "./review/people";
 import { FindAndReplace } from "./review/replace";
 import { UnreadChanges } from "./review/unread";
 
-export const PANELS = [
+const TOP_BAR_PANELS = [
   {
     name: "conflicts",
     icon: "conflict",
@@ -54,6 +55,12 @@ export const PANELS = [
   { name: "releases", icon: "tag", label: "Releases", title: "Releases", Content: ReleaseList },
 ] as const;
 
+/** The buttons of the further ones are above the page. */
+export const PANELS = [
+  ...TOP_BAR_PANELS,
+  { name: "comments", title: "Comments", Content: CommentList },
+] as const;
+
 export function PanelButtons({ workspace }: { workspace: Workspace }) {
   const { panel, feedback } = workspace;
   const { offlineEndMillis } = workspace.monitor;
@@ -80,12 +87,12 @@ export function PanelButtons({ workspace }: { workspace: Workspace }) {
   const hasUnseenChanges = preferences.unreadOfflinePeriod.value !== "";
   return (
     <div class="panel-buttons" role="group" aria-label="Review">
-      {PANELS.map(({ name, icon, label }, index) => (
+      {TOP_BAR_PANELS.map(({ name, icon, label }, index) => (
         <button
           class="button quiet"
           title={`${label} (Alt+${index + 1})`}
           aria-pressed={panel.value === name}
-          onClick={() => (panel.value = panel.value === name ? null : name)}
+          onClick={() => workspace.togglePanel(name)}
         >
           <Icon name={icon} />
           <span class="panel-label">{label}</span>

@@ -5,7 +5,7 @@ import type { Workspace } from "../state/workspace";
 import { RequestForm, SecretField } from "./request-form";
 
 const ROLE_DESCRIPTIONS: Record<Role, string> = {
-  reader: "Reader: signs in",
+  reader: "Reader: comments",
   author: "Author: edits",
   publisher: "Publisher: releases, and manages people",
 };

@@ -59,7 +59,7 @@ function shortenContext(text: string, isFirst: boolean, isLast: boolean): string
   return `${start}…${end}`;
 }
 
-function TextDiff({ before, after }: { before: string; after: string }) {
+export function TextDiff({ before, after }: { before: string; after: string }) {
   const formatText = (text: string) => formatSide(text).replaceAll("\ufffc", "◇");
   const parts = diffWords(formatText(before), formatText(after));
   return (

@@ -21,6 +21,7 @@ export class Account {
     return state?.isRequired ? (state.person?.name ?? "") : preferences.name.value;
   });
   readonly canEdit = computed(() => !this.state.value?.isRequired || this.hasRole("author"));
+  readonly canComment = computed(() => !this.state.value?.isRequired || this.hasRole("reader"));
 
   private readonly loop = new RefreshLoop(() => this.readState(), REFRESH_INTERVAL_MILLIS);
 

@@ -30,7 +30,15 @@ export interface ConflictFilter {
 const CONFLICT_INTERVAL_MILLIS = 1500;
 
 export type PanelName =
-  "conflicts" | "changes" | "edits" | "replace" | "memory" | "history" | "people" | "releases";
+  | "conflicts"
+  | "changes"
+  | "edits"
+  | "replace"
+  | "memory"
+  | "history"
+  | "people"
+  | "releases"
+  | "comments";
 
 /** The state of one tab, which the components render, and the host of its page. */
 export class Workspace {
@@ -244,6 +252,10 @@ export class Workspace {
       message: `It holds ${formatCount(size.nodeCount - (root ? 1 : 0), "item")} with ${formatCount(size.wordCount, "word")}. They move to the memory area on every computer, and can be restored from there.`,
       confirmLabel: "Delete",
     });
+  }
+
+  togglePanel(name: PanelName): void {
+    this.panel.value = this.panel.value === name ? null : name;
   }
 
   showHistory(node: NodeId): void {

@@ -50,6 +50,7 @@ public final class Main {
           ReviewCommands.Edits.class,
           ReviewCommands.Undo.class,
           ReviewCommands.Replace.class,
+          CommentsCommand.class,
           VerifyCommand.class,
           RejoinCommand.class,
           BackupCommands.Backup.class,

@@ -72,7 +72,11 @@ final class PeerQuery {
 
   /** Returns a further query parameter, or nothing if {@code value} is null. */
   static String formatParameter(String name, @Nullable String value) {
-    return value == null ? "" : "&" + name + "=" + URLEncoder.encode(value, StandardCharsets.UTF_8);
+    return value == null ? "" : "&" + name + "=" + encodeValue(value);
+  }
+
+  static String encodeValue(String value) {
+    return URLEncoder.encode(value, StandardCharsets.UTF_8);
   }
 
   /** As {@link #runQuery}; a request with a {@code body} is a POST. */

@@ -179,6 +179,16 @@ public sealed interface Operation {
   record RecordStatements(List<String> statements) implements Operation {}
 
   /**
+   * Adds a comment or an approval to {@code node}, which may be deleted. No merge rule reads {@code
+   * content}, and no undo or revert removes it.
+   */
+  record Annotate(Id node, String content) implements Operation {}
+
+  /** Stores {@code content} in the edit, and so only in the history. It needs another operation. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  record AttachContent(byte[] content) implements Operation {}
+
+  /**
    * Lists two edits of one request as a conflict on the first of {@code nodes}. It is refused if
    * one of them already has that mark. Only a peer makes it.
    */

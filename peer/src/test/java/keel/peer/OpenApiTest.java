@@ -77,6 +77,7 @@ class OpenApiTest {
       for (String line : first.getExport("all").lines().toList()) {
         assertThat(client.listViolations("ExportedLine", line)).isEmpty();
       }
+      callCommentRoutes(client);
       revokeOtherDevice(client, key);
       callPeopleRoutes(client, first, key);
       assertThat(client.listUnusedRoutes()).isEmpty();
@@ -291,5 +292,21 @@ class OpenApiTest {
 
   private static JsonNode submitEdit(OpenApiClient client, String operations) throws Exception {
     return client.callApi("POST /edits", "", "{'operations':[" + operations + "]}");
+  }
+
+  private static void callCommentRoutes(OpenApiClient client) throws Exception {
+    String node =
+        submitEdit(client, "{'op':'insert','parent':'root','node':{'type':'para','text':'50 Nm'}}")
+            .at("/created/0")
+            .asText();
+    String body = "{'text':'Too low','quote':'50','from':0,'replacement':'55'}";
+    String comment =
+        client.callApi("POST /nodes/{id}/comments", node, body).get("comment").asText();
+    client.callApi("POST /comments/{id}/replies", comment, "{'text':'Agreed','author':'Ben'}");
+    client.callApi("POST /comments/{id}/resolution", comment, "{'seen':[]}");
+    client.callApi("POST /comments/{id}/application", comment, "{}");
+    assertThat(
+            client.callApi("GET /comments?status=all&mine=true&reader=Ben", "", null).get("items"))
+        .hasSize(1);
   }
 }

@@ -59,4 +59,10 @@ abstract class PeopleFixture {
             .setHeader("Authorization", "Bearer " + token)
             .POST(HttpRequest.BodyPublishers.ofString(body.replace('\'', '"'))));
   }
+
+  static JsonNode getAs(PeerFixture target, String token, String path) throws Exception {
+    return target
+        .sendRequest(target.createRequest(path).setHeader("Authorization", "Bearer " + token))
+        .getJson();
+  }
 }

@@ -128,6 +128,7 @@ class ArchitectureTest {
         "editor",
         "release",
         "review",
+        "control",
         "");
   }
 

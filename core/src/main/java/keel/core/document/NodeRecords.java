@@ -223,7 +223,8 @@ final class NodeRecords implements NodeBacking {
     store.forEachIndexed(mask, family, consumer);
     ChangedRecords.RecordConsumer reporter =
         (id, record) -> {
-          if ((mask & RecordIndex.MAY_HAVE_CONFLICT) != 0 || !NodeDecoder.isLive(record)) {
+          if ((mask & (RecordIndex.MAY_HAVE_CONFLICT | RecordIndex.ANNOTATED)) != 0
+              || !NodeDecoder.isLive(record)) {
             Node node = decodeNode(id, record);
             int flags = RecordIndex.getFlags(node, header.sites, mask);
             if (flags != 0

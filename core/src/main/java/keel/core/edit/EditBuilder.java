@@ -259,6 +259,9 @@ public final class EditBuilder {
               each ->
                   edit.insertEntry(
                       workspace.summary().rootId, new Entry.Statement(edit.createId(), each)));
+      case Operation.Annotate(Id node, String content) ->
+          edit.insertEntry(edit.getNode(node).id, new Entry.Statement(edit.createId(), content));
+      case Operation.AttachContent(byte[] content) -> edit.recordContent(content);
       case Operation.IssueRelease release -> issueRelease(release, author);
       case Operation.Undo undo -> undoEdit(undo.edit(), author);
       case Operation.Revert revert -> revertEdits(revert);

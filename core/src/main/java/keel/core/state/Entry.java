@@ -370,7 +370,7 @@ public sealed interface Entry {
     }
   }
 
-  /** A signed statement of the root, which the core does not interpret. It is never removed. */
+  /** A grant, comment or approval, which the core does not interpret. It is never removed. */
   record Statement(long id, String content) implements Entry {
     @Override
     public EntryKind kind() {

@@ -2,6 +2,7 @@ package keel.core.view;
 
 import keel.core.NodeState;
 import keel.core.conflict.ConflictFinder;
+import keel.core.state.EntryKind;
 import keel.core.state.Node;
 import keel.core.state.SiteTable;
 
@@ -13,6 +14,9 @@ public final class RecordIndex {
   public static final int RETAINED = 2;
   public static final int MAY_HAVE_CONFLICT = 4;
 
+  /** The node has a statement. */
+  public static final int ANNOTATED = 8;
+
   private RecordIndex() {}
 
   public static int getFlags(Node node, SiteTable sites, int mask) {
@@ -20,6 +24,6 @@ public final class RecordIndex {
     if ((mask & MAY_HAVE_CONFLICT) != 0 && ConflictFinder.mayHaveConflict(node, sites)) {
       flags |= MAY_HAVE_CONFLICT;
     }
-    return flags & mask;
+    return (flags | (node.hasKind(EntryKind.STATEMENT) ? ANNOTATED : 0)) & mask;
   }
 }

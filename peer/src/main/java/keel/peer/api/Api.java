@@ -14,6 +14,7 @@ import keel.peer.api.admin.MetricsResource;
 import keel.peer.api.admin.NetworkResource;
 import keel.peer.api.admin.StatusResource;
 import keel.peer.api.context.ApiContext;
+import keel.peer.api.control.ControlApi;
 import keel.peer.api.edit.BlobResource;
 import keel.peer.api.edit.EditSubmissionResource;
 import keel.peer.api.edit.EditVisibilityResource;
@@ -83,6 +84,7 @@ public final class Api {
     ReviewApi.addRoutes(router, context, queries, new DataDirectory(dataDirectory));
     ReleaseApi.addRoutes(router, context, queries);
     PeopleApi.addRoutes(router, context, new DataDirectory(dataDirectory));
+    ControlApi.addRoutes(router, context, queries);
     EditorApi.addRoutes(router, context, queries);
     return router;
   }

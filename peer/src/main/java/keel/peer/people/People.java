@@ -158,6 +158,14 @@ public final class People {
     return attribution.formatLabel(/* isKeyValid= */ key != null && isValid(key));
   }
 
+  /** Returns the id of the person whom {@code encodedAuthor} verifies, or null. */
+  public @Nullable String findAuthorId(String encodedAuthor) {
+    Statement key = statementsByShortId.get(Attribution.parse(encodedAuthor).keyId());
+    return key != null && key.claim() instanceof Claim.Credential credential && isValid(key)
+        ? credential.personId()
+        : null;
+  }
+
   /** Returns the {@linkplain Statement#getShortId short ids} of the keys that verify no edit. */
   public Set<String> listInvalidKeyIds() {
     return credentialsByPerson.values().stream()

@@ -7,13 +7,13 @@ import java.util.List;
 import keel.core.Id;
 import keel.core.Operation;
 import keel.formats.json.JsonReader;
+import keel.peer.api.context.RequestBody;
 import keel.peer.http.HttpException;
 import keel.peer.http.MemoryLimits;
 
 /** The body of {@code POST /edits}. */
 public record EditRequest(String author, List<Operation> operations) {
   static final int MAX_OPERATION_COUNT = 100_000;
-  static final int MAX_AUTHOR_LENGTH = 200;
 
   /** Parses {@code body} on any thread; {@code rootId} replaces the alias {@code root}. */
   public static EditRequest parse(InputStream body, Id rootId) throws IOException {
@@ -25,7 +25,7 @@ public record EditRequest(String author, List<Operation> operations) {
       Operation.Base base = null;
       for (String name = reader.nextField(); name != null; name = reader.nextField()) {
         switch (name) {
-          case "author" -> author = readAuthor(reader);
+          case "author" -> author = RequestBody.readAuthor(reader);
           case "operations" -> operations = readOperations(reader, rootId);
           case "base" -> base = BaseJson.readBase(reader);
           default -> throw reader.createUnknownFieldError("author, operations, base");
@@ -40,20 +40,14 @@ public record EditRequest(String author, List<Operation> operations) {
     }
   }
 
-  public static String readAuthor(JsonReader reader) throws IOException {
-    String author = reader.readOptionalString();
-    if (author.length() > MAX_AUTHOR_LENGTH) {
-      throw reader.createError(
-          "has length " + author.length() + ", expected at most " + MAX_AUTHOR_LENGTH);
-    }
-    return author;
-  }
-
   /** Returns {@code author}, which is not from a JSON body, unless it is too long. */
   static String checkAuthor(String author) {
-    if (author.length() > MAX_AUTHOR_LENGTH) {
+    if (author.length() > RequestBody.MAX_AUTHOR_LENGTH) {
       throw HttpException.createBadRequest(
-          "author has length " + author.length() + ", expected at most " + MAX_AUTHOR_LENGTH);
+          "author has length "
+              + author.length()
+              + ", expected at most "
+              + RequestBody.MAX_AUTHOR_LENGTH);
     }
     return author;
   }

@@ -24,6 +24,7 @@ import keel.formats.presentation.ManualTree;
 import keel.formats.presentation.Presenter;
 import keel.formats.presentation.SharedRows;
 import keel.formats.presentation.TargetIndex;
+import keel.peer.api.context.RequestBody;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,7 +64,7 @@ final class TableCommand {
     reader.expectObject();
     for (String field = reader.nextField(); field != null; field = reader.nextField()) {
       switch (field) {
-        case "author" -> author = EditRequest.readAuthor(reader);
+        case "author" -> author = RequestBody.readAuthor(reader);
         case "command" -> name = reader.readString();
         case "row" -> row = reader.readString();
         case "column" -> column = reader.readString();

@@ -3,14 +3,17 @@ package keel.peer.api.people;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import keel.core.Operation;
 import keel.formats.json.JsonReader;
 import keel.peer.access.AccessException;
 import keel.peer.access.AdminKey;
 import keel.peer.api.context.ApiContext;
 import keel.peer.api.context.Authorizer;
+import keel.peer.api.context.RequestBody;
 import keel.peer.http.Exchange;
 import keel.peer.http.HttpException;
 import keel.peer.people.EnrolmentCode;
@@ -19,6 +22,7 @@ import keel.peer.people.KeyFiles;
 import keel.peer.people.People;
 import keel.peer.people.Role;
 import keel.storage.EditReceipt;
+import org.jspecify.annotations.Nullable;
 
 /** The requests that an administrator key, or a publisher with their passphrase, signs. */
 record GrantResource(ApiContext context, KeyFiles keyFiles) {
@@ -28,25 +32,27 @@ record GrantResource(ApiContext context, KeyFiles keyFiles) {
   }
 
   void addPerson(Exchange exchange) throws IOException {
-    PeopleRequest request = new PeopleRequest(exchange, "name", "roles", "adminKey", "passphrase");
+    RequestBody request = new RequestBody(exchange, "name", "roles[]", "adminKey", "passphrase");
     signAndRecord(
         exchange,
         request,
         issuer -> {
-          String personId = issuer.addPerson(request.getValue("name"), request.getRoles());
+          String personId =
+              issuer.addPerson(
+                  request.getValue("name"), RequestBody.requireField("roles", findRoles(request)));
           return Map.of("person", personId, "code", issuer.issueCode(personId).encode());
         });
   }
 
   void replaceGrant(Exchange exchange) throws IOException {
-    PeopleRequest request = new PeopleRequest(exchange, "name", "roles", "adminKey", "passphrase");
+    RequestBody request = new RequestBody(exchange, "name", "roles[]", "adminKey", "passphrase");
     signAndRecord(
         exchange,
         request,
         issuer -> {
           EnrolmentCode code =
               issuer.replaceGrant(
-                  exchange.getPathParameter(), request.findValue("name"), request.findRoles());
+                  exchange.getPathParameter(), request.findValue("name"), findRoles(request));
           return code == null ? Map.of() : Map.of("code", code.encode());
         });
   }
@@ -54,14 +60,14 @@ record GrantResource(ApiContext context, KeyFiles keyFiles) {
   void issueCode(Exchange exchange) throws IOException {
     signAndRecord(
         exchange,
-        new PeopleRequest(exchange, "adminKey", "passphrase"),
+        new RequestBody(exchange, "adminKey", "passphrase"),
         issuer -> Map.of("code", issuer.issueCode(exchange.getPathParameter()).encode()));
   }
 
   void issueSpareKey(Exchange exchange) throws IOException {
     signAndRecord(
         exchange,
-        new PeopleRequest(exchange, "adminKey", "passphrase"),
+        new RequestBody(exchange, "adminKey", "passphrase"),
         issuer -> Map.of("adminKey", issuer.issueSpareKey().encode()));
   }
 
@@ -75,7 +81,7 @@ record GrantResource(ApiContext context, KeyFiles keyFiles) {
     }
     signAndRecord(
         exchange,
-        new PeopleRequest(exchange, "adminKey", "passphrase"),
+        new RequestBody(exchange, "adminKey", "passphrase"),
         issuer -> {
           issuer.cancelCredential(credentialId);
           return Map.of();
@@ -83,7 +89,7 @@ record GrantResource(ApiContext context, KeyFiles keyFiles) {
   }
 
   /** Signs on a worker, and again if other statements have arrived meanwhile. */
-  private void signAndRecord(Exchange exchange, PeopleRequest request, Signing signing) {
+  private void signAndRecord(Exchange exchange, RequestBody request, Signing signing) {
     Authorizer authorizer = context.authorizer();
     People people = authorizer.getPeople();
     Authorizer.Principal publisher =
@@ -128,5 +134,14 @@ record GrantResource(ApiContext context, KeyFiles keyFiles) {
     return context
         .replica()
         .submitEdit("", List.of(new Operation.RecordStatements(statements)), null);
+  }
+
+  private static @Nullable Set<Role> findRoles(RequestBody request) {
+    List<String> names = request.findList("roles");
+    return names == null
+        ? null
+        : names.stream()
+            .map(name -> RequestBody.parseConstant("an element of roles", name, Role.values()))
+            .collect(Collectors.toSet());
   }
 }

@@ -9,6 +9,7 @@ import keel.peer.access.AccessException;
 import keel.peer.access.Device;
 import keel.peer.access.SigningKey;
 import keel.peer.api.context.ApiContext;
+import keel.peer.api.context.RequestBody;
 import keel.peer.http.AccessGuard;
 import keel.peer.http.Exchange;
 import keel.peer.http.HttpException;
@@ -22,14 +23,14 @@ import keel.peer.people.Statement;
 /** {@code POST /enrolments}, {@code /sign-in} and {@code /sign-out}. */
 record SignInResource(ApiContext context, KeyFiles keyFiles) {
   void enrolKey(Exchange exchange) throws IOException {
-    signAndRecordKey(exchange, new PeopleRequest(exchange, "code", "passphrase"));
+    signAndRecordKey(exchange, new RequestBody(exchange, "code", "passphrase"));
   }
 
   /**
    * Stores the new key before its statement, and deletes the person's earlier keys after it. Starts
    * again if other statements have arrived meanwhile, which its cancellations would not retain.
    */
-  private void signAndRecordKey(Exchange exchange, PeopleRequest request) {
+  private void signAndRecordKey(Exchange exchange, RequestBody request) {
     People people = context.authorizer().getPeople();
     Device device =
         context.network().listDevices().stream()
@@ -66,7 +67,7 @@ record SignInResource(ApiContext context, KeyFiles keyFiles) {
   }
 
   void signIn(Exchange exchange) throws IOException {
-    PeopleRequest request = new PeopleRequest(exchange, "person", "passphrase");
+    RequestBody request = new RequestBody(exchange, "person", "passphrase");
     People people = context.authorizer().getPeople();
     exchange.runStepOn(
         context.requestWorker(),

@@ -24,9 +24,9 @@ import keel.formats.json.Json;
 import keel.formats.json.JsonReader;
 import keel.peer.api.context.ApiContext;
 import keel.peer.api.context.Paging;
+import keel.peer.api.context.RequestBody;
 import keel.peer.api.context.RequestIds;
 import keel.peer.api.edit.BaseJson;
-import keel.peer.api.edit.EditRequest;
 import keel.peer.api.edit.EditSubmissionResource;
 import keel.peer.http.Exchange;
 import keel.peer.http.HttpException;
@@ -192,7 +192,7 @@ public final class RecoveryResource {
       for (String name = reader.nextField(); name != null; name = reader.nextField()) {
         switch (name) {
           case "edit" -> edit = RequestIds.parseEditId(reader.readString());
-          case "author" -> author = EditRequest.readAuthor(reader);
+          case "author" -> author = RequestBody.readAuthor(reader);
           case "fields" -> fields = readFields(reader);
           case "base" -> base = BaseJson.readBase(reader);
           default -> throw reader.createUnknownFieldError("edit, author, fields, base");

@@ -13,7 +13,7 @@ import keel.formats.Formats;
 import keel.formats.json.JsonReader;
 import keel.formats.jsonl.NodeJson;
 import keel.peer.api.context.ApiContext;
-import keel.peer.api.edit.EditRequest;
+import keel.peer.api.context.RequestBody;
 import keel.peer.api.edit.EditSubmissionResource;
 import keel.peer.http.Exchange;
 import keel.peer.http.HttpException;
@@ -118,7 +118,7 @@ final class ReleaseResource {
       for (String field = reader.nextField(); field != null; field = reader.nextField()) {
         switch (field) {
           case "name" -> name = reader.readString();
-          case "author" -> author = EditRequest.readAuthor(reader);
+          case "author" -> author = RequestBody.readAuthor(reader);
           default -> throw reader.createUnknownFieldError("name, author");
         }
       }

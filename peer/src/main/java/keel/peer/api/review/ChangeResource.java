@@ -24,8 +24,8 @@ import keel.formats.presentation.Presenter;
 import keel.peer.api.context.ApiContext;
 import keel.peer.api.context.ListingCache;
 import keel.peer.api.context.Paging;
+import keel.peer.api.context.RequestBody;
 import keel.peer.api.context.RequestIds;
-import keel.peer.api.edit.EditRequest;
 import keel.peer.api.editor.ChangeJson;
 import keel.peer.api.editor.Locator;
 import keel.peer.api.presentation.PresentationQueries;
@@ -112,7 +112,7 @@ final class ChangeResource {
       ReadMarks.Token decoded = null;
       for (String field = body.nextField(); field != null; field = body.nextField()) {
         switch (field) {
-          case "reader" -> name = EditRequest.readAuthor(body);
+          case "reader" -> name = RequestBody.readAuthor(body);
           case "readToken" -> {
             String token = body.readString();
             if (token.equals(PARTIAL_TOKEN)) {

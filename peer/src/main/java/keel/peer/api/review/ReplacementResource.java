@@ -21,9 +21,9 @@ import keel.core.search.SearchText;
 import keel.formats.json.JsonReader;
 import keel.formats.replacement.PrintedReplacement;
 import keel.peer.api.context.ApiContext;
+import keel.peer.api.context.RequestBody;
 import keel.peer.api.context.RequestIds;
 import keel.peer.api.edit.BaseJson;
-import keel.peer.api.edit.EditRequest;
 import keel.peer.api.edit.EditSubmissionResource;
 import keel.peer.api.editor.ChangeJson;
 import keel.peer.api.editor.Locator;
@@ -187,7 +187,7 @@ final class ReplacementResource {
       boolean isWholeWord = false;
       for (String name = reader.nextField(); name != null; name = reader.nextField()) {
         switch (name) {
-          case "author" -> author = EditRequest.readAuthor(reader);
+          case "author" -> author = RequestBody.readAuthor(reader);
           case "node" ->
               root = reader.isNull() ? root : RequestIds.parseNodeId(reader.readString(), root);
           case "find" -> find = readText(reader, 1);

@@ -22,9 +22,9 @@ import keel.core.history.EditSubjects;
 import keel.formats.json.JsonReader;
 import keel.formats.jsonl.NodeJson;
 import keel.peer.api.context.ApiContext;
+import keel.peer.api.context.RequestBody;
 import keel.peer.api.context.RequestIds;
 import keel.peer.api.edit.BaseJson;
-import keel.peer.api.edit.EditRequest;
 import keel.peer.api.edit.EditSubmissionResource;
 import keel.peer.api.editor.ChangeJson;
 import keel.peer.api.editor.Locator;
@@ -172,7 +172,7 @@ final class RevertResource {
         reader.expectObject();
         for (String name = reader.nextField(); name != null; name = reader.nextField()) {
           if (name.equals("author")) {
-            author = EditRequest.readAuthor(reader);
+            author = RequestBody.readAuthor(reader);
           } else if (name.equals("base")) {
             base = BaseJson.readBase(reader);
           } else if (name.equals("node")) {

@@ -1,0 +1,204 @@
+package keel.peer.api.control;
+
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import keel.core.Id;
+import keel.core.InvalidOperationException;
+import keel.core.NodeState;
+import keel.core.NodeView;
+import keel.core.Operation;
+import keel.core.document.DocumentSnapshot;
+import keel.core.view.AnchoredRanges;
+import keel.core.view.ContentIds;
+import keel.formats.json.JsonReader;
+import keel.peer.api.context.ApiContext;
+import keel.peer.api.context.RequestBody;
+import keel.peer.api.context.RequestIds;
+import keel.peer.api.edit.EditSubmissionResource;
+import keel.peer.control.CommentThread;
+import keel.peer.control.Comments;
+import keel.peer.control.EditAuthors;
+import keel.peer.control.Fields;
+import keel.peer.http.Exchange;
+import keel.peer.http.HttpException;
+import keel.peer.http.JsonFields;
+import keel.peer.people.Role;
+import keel.storage.EditReceipt;
+
+/** The requests that add to a thread. Each is saved as an edit. */
+record CommentResource(ApiContext context) {
+  void addComment(Exchange exchange) throws IOException {
+    RequestBody request =
+        new RequestBody(exchange, "text", "from#", "quote", "replacement", "author");
+    DocumentSnapshot snapshot = context.replica().getDocument().createSnapshot();
+    Id node = RequestIds.parseNodeId(exchange.getPathParameter(), snapshot.getRootId());
+    Function<EditReceipt, JsonFields> encoder =
+        receipt ->
+            json -> {
+              json.writeStringField("edit", receipt.edit().toString());
+              json.writeStringField("comment", CommentThread.formatId(node, receipt.edit()));
+            };
+    if (repeatReply(exchange, encoder)) {
+      return;
+    }
+    String author = authorizeEdit(exchange, Role.READER, request);
+    String text = Fields.checkText("text", request.getValue("text"), false);
+    EditAuthors authors = new EditAuthors(context.replica().getStoredEdits());
+    exchange.runStepOn(
+        context.requestWorker(),
+        _ -> {
+          AnchoredRanges.Range range = findRange(snapshot.getNode(node), request);
+          String replacement = request.findValue("replacement");
+          Operation operation =
+              new Comments(snapshot)
+                  .planComment(
+                      author,
+                      text,
+                      range,
+                      replacement == null
+                          ? null
+                          : Fields.checkText("replacement", replacement, true),
+                      authors.listAuthors(ContentIds.listIds(snapshot, node)));
+          exchange.runStepOn(
+              exchange.getEventLoop(),
+              _ -> submitEdit(exchange, author, List.of(operation), encoder));
+        });
+  }
+
+  void addReply(Exchange exchange) throws IOException {
+    RequestBody request = new RequestBody(exchange, "text", "author");
+    String text = Fields.checkText("text", request.getValue("text"), false);
+    changeThread(
+        exchange,
+        Role.READER,
+        request,
+        (thread, author) -> List.of(Comments.planReply(thread, author, text)));
+  }
+
+  void resolveThread(Exchange exchange) throws IOException {
+    RequestBody request = new RequestBody(exchange, "seen[]", "author");
+    changeThread(
+        exchange,
+        Role.READER,
+        request,
+        (thread, author) -> List.of(planResolution(thread, author, request)));
+  }
+
+  void applyProposal(Exchange exchange) throws IOException {
+    RequestBody request = new RequestBody(exchange, "seen[]", "author");
+    changeThread(
+        exchange,
+        Role.AUTHOR,
+        request,
+        (thread, author) -> {
+          if (thread.proposal() == null) {
+            throw HttpException.createBadRequest(
+                "comment " + thread.getId() + " proposes no replacement");
+          }
+          Operation splice =
+              new Comments(context.replica().getDocument()).findProposedSplice(thread);
+          if (splice == null) {
+            throw new InvalidOperationException(
+                InvalidOperationException.Code.STALE_REVISION,
+                "the paragraph has changed since this replacement was proposed; edit its text instead");
+          }
+          return List.of(splice, planResolution(thread, author, request));
+        });
+  }
+
+  private void changeThread(
+      Exchange exchange,
+      Role role,
+      RequestBody request,
+      BiFunction<CommentThread, String, List<Operation>> planner) {
+    Function<EditReceipt, JsonFields> encoder =
+        receipt -> json -> json.writeStringField("edit", receipt.edit().toString());
+    if (repeatReply(exchange, encoder)) {
+      return;
+    }
+    String author = authorizeEdit(exchange, role, request);
+    CommentThread thread =
+        new Comments(context.replica().getDocument()).findThread(exchange.getPathParameter());
+    if (thread == null) {
+      throw new HttpException(
+          HttpResponseStatus.NOT_FOUND,
+          "unknown_comment",
+          "this peer has no comment " + JsonReader.quoteValue(exchange.getPathParameter()));
+    }
+    submitEdit(exchange, author, planner.apply(thread, author), encoder);
+  }
+
+  private static Operation planResolution(
+      CommentThread thread, String author, RequestBody request) {
+    List<String> seen = request.findList("seen");
+    return Comments.planResolution(
+        thread,
+        author,
+        thread.messages().stream()
+            .map(message -> message.id().toString())
+            .filter(id -> seen == null || seen.contains(id))
+            .toList());
+  }
+
+  /** Without {@code from}, the quote must occur once. */
+  private static AnchoredRanges.Range findRange(NodeView node, RequestBody request) {
+    if (node.state() == NodeState.DELETED) {
+      throw new InvalidOperationException(
+          InvalidOperationException.Code.NOT_LIVE,
+          "node " + node.id() + " is deleted, expected a visible node");
+    }
+    String quote = request.getValueOrEmpty("quote");
+    boolean hasOffset = request.findValue("from") != null;
+    if (quote.isEmpty()) {
+      if (hasOffset || request.findValue("replacement") != null) {
+        throw HttpException.createBadRequest("from and replacement need a quote that is not empty");
+      }
+      return new AnchoredRanges.Range(node.id(), 0, 0);
+    }
+    int from = hasOffset ? request.getInteger("from") : node.text().indexOf(quote);
+    if (!node.text().startsWith(quote, from)) {
+      throw new InvalidOperationException(
+          InvalidOperationException.Code.STALE_REVISION,
+          "the text does not have the quote "
+              + JsonReader.quoteValue(quote)
+              + (hasOffset ? " at offset " + from : "")
+              + "; select it again");
+    } else if (!hasOffset && node.text().lastIndexOf(quote) != from) {
+      throw HttpException.createBadRequest(
+          "the quote "
+              + JsonReader.quoteValue(quote)
+              + " occurs more than once; extend it, or give from");
+    }
+    return new AnchoredRanges.Range(node.id(), from, from + quote.length());
+  }
+
+  private String authorizeEdit(Exchange exchange, Role role, RequestBody request) {
+    return context.authorizer().authorizeEdit(exchange, role, request.getValueOrEmpty("author"));
+  }
+
+  /** Returns whether the request is a retry, which has got the first reply. */
+  private boolean repeatReply(Exchange exchange, Function<EditReceipt, JsonFields> encoder) {
+    String key = EditSubmissionResource.getIdempotencyKey(exchange);
+    CompletableFuture<EditReceipt> first = key == null ? null : context.replica().findReceipt(key);
+    if (first != null) {
+      exchange.sendJsonWhenDone(first, encoder);
+    }
+    return first != null;
+  }
+
+  private void submitEdit(
+      Exchange exchange,
+      String author,
+      List<Operation> operations,
+      Function<EditReceipt, JsonFields> encoder) {
+    exchange.sendJsonWhenDone(
+        context
+            .replica()
+            .submitEdit(author, operations, EditSubmissionResource.getIdempotencyKey(exchange)),
+        encoder);
+  }
+}

@@ -1,0 +1,27 @@
+package keel.peer.api.control;
+
+import static io.netty.handler.codec.http.HttpMethod.GET;
+import static io.netty.handler.codec.http.HttpMethod.POST;
+
+import java.util.function.UnaryOperator;
+import keel.peer.api.context.ApiContext;
+import keel.peer.api.presentation.PresentationQueries;
+import keel.peer.api.recovery.MemoryAreaRetry;
+import keel.peer.http.Handler;
+import keel.peer.http.Router;
+
+/** The routes of document control. */
+public final class ControlApi {
+  private ControlApi() {}
+
+  /** Creates the resources; call it on the event loop. */
+  public static void addRoutes(Router router, ApiContext context, PresentationQueries queries) {
+    UnaryOperator<Handler> withRetry = handler -> new MemoryAreaRetry(context.replica(), handler);
+    router.addRoute(GET, "/comments", new CommentListResource(context, queries));
+    CommentResource comments = new CommentResource(context);
+    router.addRoute(POST, "/nodes/{id}/comments", withRetry.apply(comments::addComment));
+    router.addRoute(POST, "/comments/{id}/replies", withRetry.apply(comments::addReply));
+    router.addRoute(POST, "/comments/{id}/resolution", withRetry.apply(comments::resolveThread));
+    router.addRoute(POST, "/comments/{id}/application", withRetry.apply(comments::applyProposal));
+  }
+}

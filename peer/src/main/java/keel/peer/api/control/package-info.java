@@ -1,0 +1,2 @@
+/** The resources of comments, approvals and the checks before a release. */
+package keel.peer.api.control;

@@ -1,0 +1,47 @@
+package keel.peer.control;
+
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import keel.core.Id;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A comment with its replies. All are annotations of {@code holder}, the node that was commented
+ * on.
+ *
+ * @param encodedRange see {@link AnchoredRanges}; empty for a comment on the whole node
+ * @param quote the text of that range at the time of the comment
+ * @param addressees the author fields of those who had written the node
+ * @param resolution the latest one, or null while a message is open that no resolver had seen
+ */
+public record CommentThread(
+    Id holder,
+    List<Message> messages,
+    String encodedRange,
+    String quote,
+    List<String> addressees,
+    @Nullable Proposal proposal,
+    @Nullable Message resolution) {
+  static final char ID_SEPARATOR = '_';
+
+  /** Replaces the quote, while the paragraph has {@code paragraphHash}. */
+  public record Proposal(String replacement, String paragraphHash) {}
+
+  public String getId() {
+    return formatId(holder, messages.getFirst().id());
+  }
+
+  public static String formatId(Id holder, Id firstMessage) {
+    return holder.toString() + ID_SEPARATOR + firstMessage;
+  }
+
+  /** Returns whether {@code isOwn} accepts a participant or addressee, or a message has "@name". */
+  public boolean concernsPerson(String name, Predicate<String> isOwn) {
+    Pattern mention = Pattern.compile("(?iu)@" + Pattern.quote(name) + "(?![\\p{L}\\p{N}])");
+    return addressees.stream().anyMatch(isOwn)
+        || messages.stream()
+            .anyMatch(
+                each -> isOwn.test(each.encodedAuthor()) || mention.matcher(each.text()).find());
+  }
+}

@@ -1,0 +1,180 @@
+package keel.peer.control;
+
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import keel.core.Id;
+import keel.core.NodeState;
+import keel.core.NodeView;
+import keel.core.Operation;
+import keel.core.view.AnchoredRanges;
+import keel.core.view.Annotations;
+import keel.core.view.StateView;
+import keel.peer.access.Encodings;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the comments of one state, and plans the operations that add to them. */
+public record Comments(StateView state) {
+  private static final String COMMENT = "comment";
+  private static final String REPLY = "reply";
+  private static final String RESOLUTION = "resolution";
+
+  /** Returns the threads of all fetched nodes, the oldest first. */
+  public List<CommentThread> listThreads() {
+    return new Annotations(state)
+        .listAnnotatedNodes().stream()
+            .flatMap(holder -> readThreads(holder).stream())
+            .sorted(
+                Comparator.comparing(
+                    each -> each.messages().getFirst(), Message.CHRONOLOGICAL_ORDER))
+            .toList();
+  }
+
+  /** Returns null if this state lacks the thread. */
+  public @Nullable CommentThread findThread(String threadId) {
+    Id holder =
+        Id.parse(threadId.substring(0, Math.max(0, threadId.indexOf(CommentThread.ID_SEPARATOR))));
+    return holder == null
+        ? null
+        : readThreads(holder).stream()
+            .filter(each -> each.getId().equals(threadId))
+            .findAny()
+            .orElse(null);
+  }
+
+  /** Returns the present position of {@code thread}. It is empty if no commented text is left. */
+  public AnchoredRanges.Range findRange(CommentThread thread) {
+    AnchoredRanges.Range range =
+        thread.encodedRange().isEmpty()
+            ? null
+            : AnchoredRanges.findRange(state, thread.encodedRange());
+    return range != null
+        ? range
+        : new AnchoredRanges.Range(state.findTextHost(thread.holder()), 0, 0);
+  }
+
+  /**
+   * Returns the edit that {@code thread} proposes; null if it has none, or its paragraph changed.
+   */
+  public Operation.@Nullable Splice findProposedSplice(CommentThread thread) {
+    CommentThread.Proposal proposal = thread.proposal();
+    if (proposal == null) {
+      return null;
+    }
+    AnchoredRanges.Range range = findRange(thread);
+    NodeView node = state.getNode(range.node());
+    return node.state() == NodeState.LIVE
+            && node.text().substring(range.from(), range.to()).equals(thread.quote())
+            && hashParagraph(node).equals(proposal.paragraphHash())
+            && state.getValueConflicts(node.id()).isEmpty()
+        ? new Operation.Splice(
+            node.id(), range.from(), thread.quote().length(), proposal.replacement(), null)
+        : null;
+  }
+
+  /** An empty {@code range} stands for its whole node, and has no {@code replacement}. */
+  public Operation planComment(
+      String encodedAuthor,
+      String text,
+      AnchoredRanges.Range range,
+      @Nullable String replacement,
+      List<String> addressees) {
+    NodeView node = state.getNode(range.node());
+    return new Operation.Annotate(
+        node.id(),
+        Message.encodeFields(COMMENT, encodedAuthor, text)
+            + Fields.joinFields(
+                range.from() == range.to() ? "" : AnchoredRanges.encodeRange(state, range),
+                node.text().substring(range.from(), range.to()),
+                addressees,
+                replacement == null ? "" : hashParagraph(node),
+                replacement == null ? "" : replacement));
+  }
+
+  public static Operation planReply(CommentThread thread, String encodedAuthor, String text) {
+    return new Operation.Annotate(
+        thread.holder(),
+        Message.encodeFields(REPLY, encodedAuthor, text)
+            + Fields.joinFields(thread.messages().getFirst().id()));
+  }
+
+  /** {@code seenIds} are the ids of the messages that the resolver saw. */
+  public static Operation planResolution(
+      CommentThread thread, String encodedAuthor, List<String> seenIds) {
+    return new Operation.Annotate(
+        thread.holder(),
+        Message.encodeFields(RESOLUTION, encodedAuthor, "")
+            + Fields.joinFields(thread.messages().getFirst().id(), seenIds));
+  }
+
+  private List<CommentThread> readThreads(Id holder) {
+    Map<Message, List<String>> comments = new LinkedHashMap<>();
+    Map<String, List<Message>> repliesByThread = new HashMap<>();
+    Map<String, List<Message>> resolutionsByThread = new HashMap<>();
+    Set<String> resolvedIds = new HashSet<>();
+    for (Annotations.Annotation annotation : new Annotations(state).listAnnotations(holder)) {
+      List<String> fields = Fields.splitFields(annotation.content());
+      if (fields.size() <= Message.FIELD_COUNT) {
+        continue;
+      }
+      List<String> rest = fields.subList(Message.FIELD_COUNT, fields.size());
+      if (fields.getFirst().equals(COMMENT) && rest.size() >= 5) {
+        comments.put(Message.fromFields(annotation.id(), fields), rest);
+      } else if (fields.getFirst().equals(REPLY)) {
+        repliesByThread
+            .computeIfAbsent(rest.getFirst(), _ -> new ArrayList<>())
+            .add(Message.fromFields(annotation.id(), fields));
+      } else if (fields.getFirst().equals(RESOLUTION) && rest.size() >= 2) {
+        resolutionsByThread
+            .computeIfAbsent(rest.getFirst(), _ -> new ArrayList<>())
+            .add(Message.fromFields(annotation.id(), fields));
+        resolvedIds.addAll(Fields.splitFields(rest.get(1)));
+      }
+    }
+    List<CommentThread> threads = new ArrayList<>();
+    comments.forEach(
+        (comment, rest) -> {
+          String id = comment.id().toString();
+          List<Message> messages = new ArrayList<>(repliesByThread.getOrDefault(id, List.of()));
+          messages.sort(Message.CHRONOLOGICAL_ORDER);
+          messages.addFirst(comment);
+          boolean isResolved =
+              messages.stream().allMatch(each -> resolvedIds.contains(each.id().toString()));
+          threads.add(
+              new CommentThread(
+                  holder,
+                  messages,
+                  rest.get(0),
+                  rest.get(1),
+                  Fields.splitFields(rest.get(2)),
+                  rest.get(3).isEmpty()
+                      ? null
+                      : new CommentThread.Proposal(rest.get(4), rest.get(3)),
+                  resolutionsByThread.getOrDefault(id, List.of()).stream()
+                      .filter(_ -> isResolved)
+                      .max(Message.CHRONOLOGICAL_ORDER)
+                      .orElse(null)));
+        });
+    return threads;
+  }
+
+  private static String hashParagraph(NodeView node) {
+    List<String> marks =
+        node.marks().stream()
+            .map(
+                mark ->
+                    Fields.joinFields(
+                        mark.from(), mark.to(), mark.type(), new TreeMap<>(mark.attributes())))
+            .toList();
+    return Encodings.computeHash(
+            Fields.joinFields(node.text(), marks).getBytes(StandardCharsets.UTF_8))
+        .toString();
+  }
+}

@@ -1,0 +1,288 @@
+import { useState } from "preact/hooks";
+import { createRandomKey } from "../../api/client";
+import type { CommentThread, Listing, Message } from "../../api/control-types";
+import type { EditEvent, EditReply } from "../../api/types";
+import { RequestForm } from "../people/request-form";
+import { TextDiff } from "../review/change-list";
+import { useQuery } from "../state/use-query";
+import { formatOrigin, formatTitle } from "../state/wording";
+import type { Workspace } from "../state/workspace";
+import { Icon } from "../widgets/icon";
+import { ActionButton, EmptyState, PAGE_SIZE, Pager, QueryStatus } from "../widgets/parts";
+
+const SCOPES = {
+  section: "In this section",
+  mine: "That concern me",
+  manual: "In the whole manual",
+};
+type Scope = keyof typeof SCOPES;
+
+/** Retried under one idempotency key until the peer answers, as the person who began it. */
+function postEdit(workspace: Workspace, path: string, fields: object): Promise<EditReply> {
+  const options = {
+    body: { ...fields, author: workspace.account.name.value },
+    headers: { "idempotency-key": createRandomKey() },
+    personalToken: workspace.api.personalToken,
+  };
+  return workspace.trackSave(() => workspace.api.requestJson<EditReply>("POST", path, options));
+}
+
+export function TextArea(props: { label: string; name: string; isRequired?: boolean }) {
+  return (
+    <label>
+      <span>{props.label}</span>
+      <textarea
+        class="text-field prose"
+        name={props.name}
+        rows={3}
+        maxLength={10000}
+        required={props.isRequired}
+      />
+    </label>
+  );
+}
+
+function ReplacementField({ quote }: { quote: string }) {
+  const [isProposed, setProposed] = useState(false);
+  return (
+    <>
+      <label class="role-choice">
+        <input
+          type="checkbox"
+          name="isProposed"
+          onChange={({ currentTarget }) => setProposed(currentTarget.checked)}
+        />
+        Propose other words
+      </label>
+      {isProposed && (
+        <input
+          class="text-field"
+          aria-label="Replacement"
+          name="replacement"
+          defaultValue={quote}
+        />
+      )}
+    </>
+  );
+}
+
+/** Comments on the selected text, else on the block with the caret, else on the open section. */
+async function openCommentDialog(workspace: Workspace): Promise<void> {
+  const cursor = workspace.presence.cursor.value;
+  await workspace.page?.waitUntilSaved();
+  const node = await workspace.api.getNode(
+    cursor?.node ?? workspace.navigation.sectionId.value ?? "root",
+  );
+  const from = cursor ? Math.min(cursor.anchor, cursor.head) : 0;
+  const quote = cursor ? node.text.slice(from, Math.max(cursor.anchor, cursor.head)) : "";
+  workspace.feedback.openDialog({
+    kind: "form",
+    title: "New comment",
+    renderContent: (onDone) => (
+      <RequestForm
+        submitLabel="Add comment"
+        onCancel={onDone}
+        onSubmit={async (getField) => {
+          await postEdit(workspace, `/nodes/${node.id}/comments`, {
+            text: getField("text"),
+            ...(quote && { quote, from }),
+            ...(getField("isProposed") && { replacement: getField("replacement") }),
+          });
+          onDone();
+        }}
+      >
+        <blockquote class="comment-quote">{quote || node.label || node.text}</blockquote>
+        <TextArea label="Comment (@Name tells that person)" name="text" isRequired />
+        {quote && <ReplacementField quote={quote} />}
+      </RequestForm>
+    ),
+  });
+}
+
+export function MessageView({ message }: { message: Message }) {
+  return (
+    <div class="message">
+      <div class="detail">{formatOrigin(message)}</div>
+      <p>{message.text}</p>
+    </div>
+  );
+}
+
+function ReplyForm({ workspace, thread }: { workspace: Workspace; thread: CommentThread }) {
+  const [text, setText] = useState("");
+  const [isBusy, setBusy] = useState(false);
+  function handleSubmit(event: Event) {
+    event.preventDefault();
+    setBusy(true);
+    workspace.feedback.runAction(() =>
+      postEdit(workspace, `/comments/${thread.id}/replies`, { text })
+        .then(() => setText(""))
+        .finally(() => setBusy(false)),
+    );
+  }
+  return (
+    <form class="reply-form" onSubmit={handleSubmit}>
+      <input
+        class="text-field"
+        aria-label="Reply"
+        placeholder={thread.resolution ? "Reply and reopen" : "Reply"}
+        value={text}
+        readOnly={isBusy}
+        required
+        onInput={({ currentTarget }) => setText(currentTarget.value)}
+      />
+      <button class="button" disabled={isBusy}>
+        Send
+      </button>
+    </form>
+  );
+}
+
+function ThreadCard({ workspace, thread }: { workspace: Workspace; thread: CommentThread }) {
+  const { location, quote, from, to, replacement, resolution } = thread;
+  const seen = thread.messages.map(({ id }) => id);
+  const applyProposal = async () => {
+    await workspace.page?.waitUntilSaved();
+    const { edit } = await postEdit(workspace, `/comments/${thread.id}/application`, { seen });
+    workspace.recordEdit(edit);
+  };
+  return (
+    <article class="card" aria-label={`Comment: ${thread.messages[0]!.text}`}>
+      <button
+        class="link"
+        onClick={() =>
+          workspace.navigation.navigateTo(location.id, false, from < to ? [[from, to]] : undefined)
+        }
+      >
+        {formatTitle(location)}
+      </button>
+      {quote && (
+        <blockquote class="comment-quote change-list">
+          {replacement === undefined ? quote : <TextDiff before={quote} after={replacement} />}
+        </blockquote>
+      )}
+      {(location.state === "deleted" || (quote && from === to)) && (
+        <span class="badge warning">its text was deleted or replaced</span>
+      )}
+      {thread.messages.map((message) => (
+        <MessageView key={message.id} message={message} />
+      ))}
+      {resolution && <p class="detail">Resolved by {formatOrigin(resolution)}</p>}
+      {!resolution && thread.isApplicable === false && (
+        <p class="detail">The paragraph has changed since this proposal.</p>
+      )}
+      {workspace.account.canComment.value && (
+        <>
+          <ReplyForm workspace={workspace} thread={thread} />
+          {!resolution && (
+            <div class="card-actions">
+              {thread.isApplicable && workspace.account.canEdit.value && (
+                <ActionButton workspace={workspace} action={applyProposal} isPrimary>
+                  Apply
+                </ActionButton>
+              )}
+              <ActionButton
+                workspace={workspace}
+                action={() => postEdit(workspace, `/comments/${thread.id}/resolution`, { seen })}
+              >
+                Resolve
+              </ActionButton>
+            </div>
+          )}
+        </>
+      )}
+    </article>
+  );
+}
+
+/** An edit of annotations changes no node, so typing elsewhere causes no request. */
+export function isAnnotationEvent(_: unknown, event?: EditEvent): boolean {
+  return !event || event.changes.length === 0;
+}
+
+export function CommentList({ workspace }: { workspace: Workspace }) {
+  const [scope, setScope] = useState<Scope>("section");
+  const [showsResolved, setShowsResolved] = useState(false);
+  const [cursors, setCursors] = useState<string[]>([]);
+  const section = workspace.navigation.sectionId.value ?? "root";
+  const query = {
+    status: showsResolved ? "all" : "open",
+    limit: PAGE_SIZE,
+    cursor: cursors.at(-1),
+    ...(scope === "section" && { node: section, subsections: false }),
+    ...(scope === "mine" && { mine: true, reader: workspace.account.name.value }),
+  };
+  const result = useQuery(
+    workspace,
+    () => workspace.api.requestJson<Listing<CommentThread>>("GET", "/comments", { query }),
+    [JSON.stringify(query)],
+  );
+  const canComment = workspace.account.canComment.value;
+  return (
+    <>
+      <div class="card-actions">
+        <button
+          class="button primary"
+          disabled={!canComment}
+          onClick={() => workspace.feedback.runAction(() => openCommentDialog(workspace))}
+        >
+          {canComment ? "Comment on the selection" : "Sign in to comment"}
+        </button>
+        <select
+          class="text-field"
+          aria-label="Which comments"
+          value={scope}
+          onChange={({ currentTarget }) => {
+            setScope(currentTarget.value as Scope);
+            setCursors([]);
+          }}
+        >
+          {Object.entries(SCOPES).map(([value, label]) => (
+            <option value={value}>{label}</option>
+          ))}
+        </select>
+      </div>
+      <label class="check-field">
+        <input
+          type="checkbox"
+          checked={showsResolved}
+          onChange={() => setShowsResolved(!showsResolved)}
+        />
+        Show resolved comments
+      </label>
+      <QueryStatus result={result} />
+      {result.value?.totalCount === 0 && (
+        <EmptyState icon="comment" title="No comments here">
+          Select some text, or click a paragraph, to comment on it.
+        </EmptyState>
+      )}
+      {result.value?.items.map((thread) => (
+        <ThreadCard key={thread.id} workspace={workspace} thread={thread} />
+      ))}
+      <Pager cursors={cursors} next={result.value?.next} onChange={setCursors} />
+    </>
+  );
+}
+
+/** Opens the panel, and counts the open threads of `section`. */
+export function CommentButton({ workspace, section }: { workspace: Workspace; section: string }) {
+  const query = { node: section, subsections: false, limit: 1 };
+  const { value } = useQuery(
+    workspace,
+    () => workspace.api.requestJson<Listing<CommentThread>>("GET", "/comments", { query }),
+    [section],
+    (listing, event) => listing.totalCount > 0 || isAnnotationEvent(listing, event),
+  );
+  return (
+    <button
+      class="button quiet"
+      title="Comments (Alt+9)"
+      aria-label="Comments"
+      aria-pressed={workspace.panel.value === "comments"}
+      onClick={() => workspace.togglePanel("comments")}
+    >
+      <Icon name="comment" />
+      {!!value?.totalCount && <span class="badge accent">{value.totalCount}</span>}
+    </button>
+  );
+}

@@ -1,0 +1,27 @@
+import { expect, test } from "../support/fixtures";
+import { commentOnLastWords } from "../support/control";
+import { SMALL_MANUAL } from "../support/shell";
+
+test("a proposal is answered and applied on another peer", async ({ startPeers, openEditor }) => {
+  const [first, second] = await startPeers(SMALL_MANUAL);
+  const node = await first.findNodeId("Torque to 50 Nm.");
+  const [ada, ben] = [await openEditor(first, "Ada", node), await openEditor(second, "Ben", node)];
+
+  await commentOnLastWords(ada, "50 Nm.", "<b>Too low</b>, @Ben", "55 Nm.");
+
+  const button = ben.getByRole("button", { name: "Comments" });
+  await expect(button).toHaveText("1");
+  await button.click();
+  await ben.getByLabel("Which comments").selectOption("That concern me");
+  const thread = ben.getByRole("article", { name: "Comment: <b>Too low</b>, @Ben" });
+  await thread.getByRole("textbox", { name: "Reply" }).fill("Agreed");
+  await ben.keyboard.press("Enter");
+  await expect(ada.getByRole("article")).toContainText("Agreed");
+  await expect(thread).toContainText("Agreed");
+  await thread.getByRole("button", { name: "Apply" }).click();
+
+  await expect(ada.locator("[data-text]")).toContainText("Torque to 55 Nm.");
+  await expect(ada.getByText("No comments here")).toBeVisible();
+  await ada.getByLabel("Show resolved comments").check();
+  await expect(ada.getByRole("article")).toContainText("Resolved by Ben");
+});
