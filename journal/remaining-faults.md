@@ -14,9 +14,6 @@ replayed 14 checker seeds; the other verdicts rest on the tests' source and the 
 | Fault | Why it may not stay | Smallest remedy |
 | --- | --- | --- |
 | Typing or undo at one paragraph's start fuses words, in 9 of 50 random runs (added in `36a11d17`) | Listed, but in plain use, and no test shows that the sides are whole. | That test, or a fix. |
-| `revertOfAChoiceAddsNoSpace`: "12 5" | Two people, a changed number, no diagnosis | Restore the exact text, or skip the revert. |
-| `resumedJoinAddsNoSpace`, seed 8010316 | The space divides a word that the join had formed, with no conflict. | List the version with the break as a side. |
-| `changeDuringTheSeparationOfJoinedTextIsListed` | Two people; a paragraph misses a condition, with no conflict. | List a `concurrent_split`. |
 | `undoRemovesNoExponentFromAConcurrentVersionOfFormatTwo` | The versions are "5 Pa" and "206 Pa", so 20⁶ cannot be recovered in the conflict. The history has the mark, and no redesign was built. | Read that side's marks from the history, as for an archived side. The merge itself need not change. |
 | `spans` 200006025: a resize to 1×1 gives 2×1 | A value fills a slot that its author left empty, with no notice. The seed's test fails for another reason. | Refuse a resize whose result is not the requested extent, and test that. |
 | Holders say "yes" while a known copy's last neighbours are off | The information exists, the fix is known, and only the copy that never linked has a test and a confirmation. | Pass receipts on, or qualify the answer. |

@@ -12,3 +12,10 @@
 
 - `traced_characters` 8010316 gets a space with no conflict. Not tried: listing the version with the break as a side. In 8212907 the space is inside a listed conflict.
 - `revertOfAChoiceAddsNoSpace` is not diagnosed.
+
+## A resumed join is a concurrent change
+
+The merge put a space between the texts of a resumed join, silently, which divided a word that the join had formed ("12 5"). Where the two texts may form a word, the resumption is now a change
+that only the heads with that join in effect have seen. If there is no such head, the text at the start of its last period stands in for one, and ranks last. The ordinary rules then list both versions.
+
+A separation now also acknowledges the attribute changes that its author saw, so an unseen one is a `concurrent_split`. An earlier attempt without that record listed sequential edits too.

@@ -30,7 +30,8 @@ import keel.core.tree.Joins;
  * A split copies the attributes that its author saw, so its part lacks a concurrent change. Two
  * kinds of {@link Entry.CrossingContext} detect that: the <i>scope</i> of a change covers the
  * splits and joins that its author saw, and the <i>acknowledgement</i> of a part covers the scopes
- * that the splitter saw.
+ * that the splitter saw. The separation of a joined node writes an acknowledgement too, which also
+ * covers the marker of the join.
  */
 public final class AttributeScopes {
   /** The key of an acknowledgement, and the prefix of that of a scope. No node has it. */
@@ -69,6 +70,9 @@ public final class AttributeScopes {
     LongList ids = new LongArrayList(0);
     for (Node member : Joins.listMembers(nodes, node)) {
       member.getDeleteMarkers().forEach(marker -> ids.add(marker.id()));
+      for (Entry.Join join : listJoinsTo(nodes, member)) {
+        listSeparations(nodes, join).forEach(separation -> ids.add(separation.id()));
+      }
       for (EntryKind kind : Boundaries.KINDS) {
         nodes
             .getNode(member.getFamily(kind))
@@ -154,6 +158,14 @@ public final class AttributeScopes {
                 .noneMatch(join -> PackedIds.isCovered(join.id(), scope.context()))) {
           continue;
         }
+        for (Entry.Join join : listJoinsTo(nodes, member)) {
+          Node separated = nodes.findVisibleNode(join.member());
+          if (separated != null
+              && isSeparatedUnseen(nodes, join, scope)
+              && visitedIds.add(separated.id)) {
+            parts.add(separated);
+          }
+        }
         for (EntryKind kind : Boundaries.KINDS) {
           Boundaries boundaries = nodes.getNode(member.getFamily(kind)).getBoundaries(kind);
           for (Entry.Boundary end = boundaries.findEnd(member.id);
@@ -170,6 +182,29 @@ public final class AttributeScopes {
       }
     }
     return parts.subList(1, parts.size());
+  }
+
+  /** Returns the joins to {@code member}, in effect or not. */
+  private static List<Entry.Join> listJoinsTo(NodeSource nodes, Node member) {
+    return Joins.hasJoinInFamily(nodes, member)
+        ? new Joins(nodes).getIndex(member.textFamily).listJoinsTo(member.id)
+        : List.of();
+  }
+
+  /** Returns whether the author of {@code scope} had seen {@code join}, but no separation of it. */
+  private static boolean isSeparatedUnseen(
+      NodeSource nodes, Entry.Join join, Entry.CrossingContext scope) {
+    List<Entry.CrossingContext> separations = listSeparations(nodes, join);
+    return PackedIds.isCovered(join.markerId(), scope.context())
+        && !separations.isEmpty()
+        && separations.stream().noneMatch(each -> PackedIds.isCovered(each.id(), scope.context()));
+  }
+
+  /** Returns the acknowledgements of the edits that have ended {@code join}. */
+  private static List<Entry.CrossingContext> listSeparations(NodeSource nodes, Entry.Join join) {
+    return listRecords(nodes.getNode(join.member())).stream()
+        .filter(each -> !isScope(each) && PackedIds.isCovered(join.markerId(), each.context()))
+        .toList();
   }
 
   private static List<Entry.CrossingContext> listRecords(Node node) {

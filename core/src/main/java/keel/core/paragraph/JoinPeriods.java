@@ -22,6 +22,10 @@ public final class JoinPeriods {
     long getStartId() {
       return PackedIds.isCovered(start.markerId(), start.context()) ? start.id() : start.markerId();
     }
+
+    boolean isInEffectFor(Entry.TextHead head) {
+      return head.covers(getStartId()) && ends.longStream().noneMatch(head::covers);
+    }
   }
 
   private final Long2ObjectMap<List<Period>> periodsByMarker =

@@ -24,6 +24,7 @@ import keel.core.state.Node;
 import keel.core.state.NodeSource;
 import keel.core.state.PackedIds;
 import keel.core.state.SiteTable;
+import keel.core.text.Branch;
 import keel.core.text.Change;
 import keel.core.text.Heads;
 import keel.core.text.Lifetime;
@@ -50,12 +51,18 @@ final class TextHeads implements Heads {
   /** By the id of its start, the end of each period of an overridden join. */
   private final Long2ObjectMap<Change> unrecordedEnds = new Long2ObjectOpenHashMap<>(0);
 
+  /** By the marker of a resumed join, the change that only the heads with that join have seen. */
+  final Long2ObjectMap<Change> resumptions = new Long2ObjectOpenHashMap<>(0);
+
   final boolean hasFormatOneHead;
 
   /** The sites that no author of format 1 has seen. */
   final IntSet upgradedSites;
 
   private final List<Head> heads = new ArrayList<>();
+
+  /** The number of heads that stand for a tree edit. */
+  private int derivedHeadCount;
 
   /** The first id of each stored merge, by its last. */
   private final NavigableMap<Long, Long> merges = new TreeMap<>();
@@ -131,7 +138,10 @@ final class TextHeads implements Heads {
             .filter(period -> period.ends().isEmpty())
             .forEach(period -> addUnrecordedEnd(family, period));
       } else if (candidates.stream().allMatch(each -> all.hasEnded(each.markerId()))) {
-        resumedJoins.add(candidates.getLast().markerId());
+        long resumedId = candidates.getLast().markerId();
+        if (resumedJoins.add(resumedId) && nodes.getRules().compareTo(MergeRules.FORMAT_4) >= 0) {
+          addResumption(family, resumedId, all.listPeriods(resumedId));
+        }
       }
     }
   }
@@ -143,10 +153,33 @@ final class TextHeads implements Heads {
   private void addUnrecordedEnd(Node family, JoinPeriods.Period period) {
     long startId = period.getStartId();
     BitSet seenBy = new BitSet();
-    seenBy.set(heads.size());
+    seenBy.set(addHeadBefore(family, period, 0));
     overriddenJoins.add(period.start().markerId());
     unrecordedEnds.put(startId, new Change(startId, seenBy, true));
-    heads.add(new Head(family.id, new Entry.TextHead(PackedIds.NONE, 0, period.start().context())));
+  }
+
+  /**
+   * A join that applies again is concurrent with the edits of its separate texts. If no head has it
+   * in effect, its version is the text at the start of its last period.
+   */
+  private void addResumption(Node family, long markerId, List<JoinPeriods.Period> periods) {
+    BitSet seenBy = new BitSet();
+    for (int index = 0; index < heads.size(); index++) {
+      Entry.TextHead head = heads.get(index).entry;
+      seenBy.set(index, periods.stream().anyMatch(period -> period.isInEffectFor(head)));
+    }
+    if (seenBy.isEmpty()) {
+      seenBy.set(addHeadBefore(family, periods.getLast(), Branch.OUTDATED_TIMESTAMP));
+    }
+    resumptions.put(markerId, new Change(markerId, seenBy, true));
+  }
+
+  /** Adds a head with the text at the start of {@code period}, and returns its index. */
+  private int addHeadBefore(Node family, JoinPeriods.Period period, long timestamp) {
+    derivedHeadCount++;
+    long[] context = period.start().context();
+    heads.add(new Head(family.id, new Entry.TextHead(PackedIds.NONE, timestamp, context)));
+    return heads.size() - 1;
   }
 
   /**
@@ -168,7 +201,7 @@ final class TextHeads implements Heads {
   /** Returns false if the stored text is what the author of the only head saw. */
   boolean needsMerge() {
     // An open edit has stored the merge, and removed the recorded heads.
-    return heads.size() > unrecordedEnds.size() && (heads.size() > 1 || !resumedJoins.isEmpty());
+    return heads.size() > derivedHeadCount && (heads.size() > 1 || !resumedJoins.isEmpty());
   }
 
   @Override

@@ -16,6 +16,7 @@ import keel.core.state.KeyRange;
 import keel.core.state.Node;
 import keel.core.state.NodeSource;
 import keel.core.state.PackedIds;
+import keel.core.text.Change;
 import keel.core.text.Lifetime;
 import keel.core.text.Patch;
 import keel.core.text.TextMerger;
@@ -32,6 +33,7 @@ final class TextLayout {
   private final NodeSource nodes;
   private final Joins joins;
   private final TextMerger merger;
+  private final TextHeads heads;
   private final Long2ObjectMap<FamilyVersions> familiesByMember =
       new Long2ObjectLinkedOpenHashMap<>(2);
 
@@ -43,6 +45,7 @@ final class TextLayout {
   TextLayout(NodeSource nodes, Joins joins, List<Node> families, TextHeads heads) {
     this.nodes = nodes;
     this.joins = joins;
+    this.heads = heads;
     merger =
         LegacyTextMerger.implementsRules(nodes.getRules())
             ? new LegacyTextMerger(heads, nodes.sites, nodes.getRules())
@@ -239,6 +242,10 @@ final class TextLayout {
       for (Entry.Join join : joins.listCandidates(nodes.getNode(member))) {
         Lifetime own = versions.createLifetime(join.markerId(), null);
         if (getTarget(join) == previous) {
+          Change resumption = heads.resumptions.get(join.markerId());
+          if (resumption != null && mayFormWord(previous, member)) {
+            return List.of(new Lifetime(join.markerId(), resumption, null));
+          }
           lifetimes.add(own);
         } else if (nodes.getRules() == MergeRules.FORMAT_2
             || (precedesInParagraph(getTarget(join), member)

@@ -10,6 +10,9 @@ import java.util.List;
  * @param knowledge that head, and those that it supersedes in this part
  */
 public record Branch(int head, long timestamp, BitSet knowledge) {
+  /** Marks a version that later edits have replaced. It is ranked after the current ones. */
+  public static final long OUTDATED_TIMESTAMP = -1;
+
   public static Branch ofHead(int head, long timestamp) {
     BitSet knowledge = new BitSet();
     knowledge.set(head);

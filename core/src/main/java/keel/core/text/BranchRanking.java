@@ -38,6 +38,7 @@ record BranchRanking(List<Cell> hunk, List<Branch> branches) {
         .sorted(
             Comparator.comparing(Rank::hasGap)
                 .thenComparing(Rank::isCut)
+                .thenComparing(rank -> rank.branch.timestamp() == Branch.OUTDATED_TIMESTAMP)
                 .thenComparing(Rank::change)
                 .thenComparingLong(Rank::breakCount))
         .map(Rank::branch)

@@ -136,7 +136,7 @@ final class PatchBuilder {
     Node family = right.range.family();
     if ((left.range.equals(right.range)
             ? OrderKeys.compare(left.getLastKey(), key, sites) < 0
-            : !right.listChanges().isEmpty() && right.range.containsKey(key, sites))
+            : right.range.containsKey(key, sites))
         && family.text.getRank(key, sites) == family.text.getRankAfter(key, sites)) {
       patch.insertRun(family.id, key, " ");
     } else {

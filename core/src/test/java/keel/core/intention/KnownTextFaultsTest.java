@@ -81,12 +81,6 @@ class KnownTextFaultsTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void resumedJoinAddsNoSpace() {
-    assertHistoriesPass(WorkloadType.TRACED_CHARACTERS, 8010316, 8212907, 8216557, 9013241);
-  }
-
-  @Test
   void undoOfAMoveThatOverrodeAJoinCutsNoWord() {
     assertHistoriesPass(WorkloadType.TRACED_CHARACTERS, 8129492, 10005398);
   }

@@ -47,9 +47,14 @@ class SideRangeSeedsTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void undoBesideAMergedJoinAddsNoSpace() {
     assertHistoriesPass(WorkloadType.TRACED_CHARACTERS, ClockMode.LIVE, 200045464, 200033859);
+  }
+
+  @Test
+  void resumedJoinAddsNoSpace() {
+    assertHistoriesPass(
+        WorkloadType.TRACED_CHARACTERS, ClockMode.LIVE, 8010316, 8212907, 8216557, 9013241);
   }
 
   private static void assertHistoriesPass(WorkloadType type, ClockMode clockMode, long... seeds) {

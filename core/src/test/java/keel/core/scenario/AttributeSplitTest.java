@@ -9,7 +9,6 @@ import keel.core.Conflict;
 import keel.core.Id;
 import keel.core.Operation;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A part that lacks a concurrent change of an attribute, such as a condition, is listed. */
 class AttributeSplitTest {
@@ -138,11 +137,46 @@ class AttributeSplitTest {
     assertThat(peer.describeConflicts()).containsExactly("concurrent_split:a");
   }
 
-  /** See journal/bugs/open-tree-faults.md. */
   @Test
-  @ExpectedToFail(
-      value = "a separated paragraph has its own attributes",
-      withExceptions = AssertionError.class)
+  void changeDuringTheUndoOfAJoinIsResolvedForBothParagraphs() {
+    List<Peer> peers = Scenario.createPeers(TREE, 2);
+    Peer joiner = peers.getFirst();
+    Id join = joiner.joinText("b", "a");
+    Peer.synchronize(peers);
+    joiner.undoEdit(join);
+    peers.getLast().setAttribute("a", "condition", "diesel");
+    Peer.synchronize(peers);
+    assertThat(joiner.describeConflicts()).containsExactly("concurrent_split:a");
+
+    joiner.apply(new Operation.Resolve(joiner.document.listConflicts().getFirst().id(), 1));
+    assertThat(joiner.getNode("b").attributes()).containsEntry("condition", "diesel");
+    assertThat(joiner.describeConflicts()).isEmpty();
+  }
+
+  @Test
+  void changeBeforeOrAfterASeparationIsNoConflict() {
+    for (boolean isUndo : List.of(false, true)) {
+      List<Peer> peers = Scenario.createPeers(TREE, 2);
+      Peer joiner = peers.getFirst();
+      Id join = joiner.joinText("b", "a");
+      Peer.synchronize(peers);
+      peers.getLast().setAttribute("a", "condition", "diesel");
+      Peer.synchronize(peers);
+      if (isUndo) {
+        joiner.undoEdit(join);
+      } else {
+        joiner.restoreNode("b");
+      }
+      assertThat(joiner.getText("b")).isEqualTo("Fill. Close.");
+      assertThat(joiner.describeConflicts()).isEmpty();
+
+      joiner.splitText("a", "Flush", "t");
+      joiner.setAttribute("t", "condition", "steam");
+      assertThat(joiner.describeConflicts()).isEmpty();
+    }
+  }
+
+  @Test
   void changeDuringTheSeparationOfJoinedTextIsListed() {
     createScenario(peer -> peer.joinText("b", "a"))
         .editOffline(setCondition("a", "diesel"))

@@ -162,7 +162,7 @@ class ReleasedDataUpgradeTest {
    * needs new format and protocol versions.
    */
   @ParameterizedTest
-  @CsvSource({"2, 4:53590d7c2f0f3db1", "3, 4:84e0dee259a3146c"})
+  @CsvSource({"2, 4:53590d7c2f0f3db1", "3, 4:941dd5ed2ef224b3"})
   void mergeResultsAreThoseOfTheFormatVersion(int formatVersion, String expected) throws Exception {
     selectFormat(formatVersion);
     long hash =

@@ -1,6 +1,7 @@
 package keel.core.edit.tree;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -103,11 +104,18 @@ record Crossings(EditContext edit) {
   /** Call it before an edit that ends the join of {@code node}, if it has one. */
   void recordSeparation(Node node) {
     Node host = edit.nodes.findVisibleNode(Joins.findHost(edit.nodes, node));
-    if (host != null && host.id != node.id && host.childFamily != node.placement.family()) {
+    if (host == null || host.id == node.id) {
+      return;
+    }
+    if (host.childFamily != node.placement.family()) {
       recordTextMove(host, node, true);
-    } else if (host != null && host.id != node.id) {
+    } else {
       removeTextEnds(host);
     }
+    LongList seenIds = AttributeScopes.listScopeIds(edit.nodes, host);
+    seenIds.removeIf((long id) -> !edit.isKnownToAuthor(id));
+    node.getDeleteMarkers().forEach(marker -> seenIds.add(marker.id()));
+    edit.insertEntry(node.id, AttributeScopes.createAcknowledgement(edit.createId(), seenIds));
   }
 
   /** Call it when a request has split {@code part} off again, without a choice of its children. */
