@@ -23,3 +23,10 @@ At `cb34a25e`, `structure` had none with either clock. `nesting` had the same fi
 - The redo's `PriorState` seemed to tell a retained section from a live one. It is captured before the undo, and so says "deleted" for both.
 - The next version asked whether a seen move had *superseded* the earlier deletion. A concurrent move overrides one without superseding it, so an ordinary redo was skipped
   (`structure` 200038149). It now asks whether the earlier deletion covered each move and undo that the redone one had seen.
+
+## After the fixes
+
+With the order detector, the same seeds give no violation in `structure`, and only 200037117 in `nesting`, with each clock. It lists a `changed_order` that names other steps.
+
+50,000 further live histories from 300,000,000 had two violations in each workload. None lists a conflict for the affected pair: `structure` 300044182 and `nesting` 300014099 and 300036201
+change an order, and `structure` 300049945 revives content.

@@ -239,6 +239,27 @@ class KnownTreeFaultsTest {
     checkSeeds(WorkloadType.NESTING, 200037117);
   }
 
+  /** See journal/intention-runs-tree.md. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void redoneJoinRevivesNoConcurrentlyDeletedText() {
+    checkSeeds(WorkloadType.STRUCTURE, 300049945);
+  }
+
+  /** See journal/intention-runs-tree.md. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void restoredPartOfTwoEqualSplitsPassesNoInsert() {
+    checkSeeds(WorkloadType.STRUCTURE, 300044182);
+  }
+
+  /** See journal/intention-runs-tree.md. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void overlappingRestructuringsListTheirChangedOrder() {
+    checkSeeds(WorkloadType.NESTING, 300036201);
+  }
+
   @Test
   void undoneEditKeepsOtherEntries() {
     checkSeeds(WorkloadType.NESTING, 8047872);
