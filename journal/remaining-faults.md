@@ -46,7 +46,6 @@ Exempting exactly the slots that a resize removes would be as strict. It would a
 
 ## Only delay or inconvenience
 
-- An extra space that divides no word (`undoBesideAMergedJoinAddsNoSpace`).
 - A needless conflict with the client's own edit after a restart, a false undo notice, and the editor's refusals.
 - The Edits panel's difference in a sentence with a conflict, which changes no content.
 - Joins that restart or send too much, and the other entries under "Slower than promised".
