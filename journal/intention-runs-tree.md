@@ -30,3 +30,5 @@ With the order detector, the same seeds give no violation in `structure`, and on
 
 50,000 further live histories from 300,000,000 had two violations in each workload. None lists a conflict for the affected pair: `structure` 300044182 and `nesting` 300014099 and 300036201
 change an order, and `structure` 300049945 revives content.
+
+300014099 passes since. In 300049945, the redo of a split part's join undid the split, which a concurrent deletion's copy of the boundary overrode. `JoinConflicts` looked for the undo only in the part; it now also looks in the host.

@@ -190,7 +190,7 @@ final class JoinConflicts {
     for (long id : resolver.listFormerTails(host).toLongArray()) {
       for (Entry.DeleteMarker marker : host.getDeleteMarkers()) {
         if (marker.namesNode(id) && nodes.findVisibleNode(Joins.findHost(nodes, id)) != null) {
-          for (Entry undo : nodes.getNode(id).getList(EntryKind.UNDO)) {
+          for (Entry undo : listSeparatingUndos(nodes.getNode(id))) {
             if (!marker.covers(undo.id())) {
               addSide(Conflict.Action.SPLIT, undo.id(), id);
               addSide(Conflict.Action.DELETE, marker.id(), host.id);
@@ -199,6 +199,18 @@ final class JoinConflicts {
         }
       }
     }
+  }
+
+  /**
+   * The redo of a split part's join undoes the split, in the host, and the deletion overrides that.
+   */
+  private List<Entry> listSeparatingUndos(Node tail) {
+    boolean isRedone =
+        tail.isPart()
+            && !tail.hasKind(EntryKind.UNDO)
+            && !tail.hasKind(EntryKind.TARGET)
+            && nodes.getRules().compareTo(MergeRules.FORMAT_4) >= 0;
+    return (isRedone ? host : tail).getList(EntryKind.UNDO);
   }
 
   /** An overridden join agrees with one in effect that has the same target. */

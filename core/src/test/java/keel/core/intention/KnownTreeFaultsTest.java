@@ -241,7 +241,6 @@ class KnownTreeFaultsTest {
 
   /** See journal/intention-runs-tree.md. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void redoneJoinRevivesNoConcurrentlyDeletedText() {
     checkSeeds(WorkloadType.STRUCTURE, 300049945);
   }
