@@ -77,10 +77,28 @@ def checkUndoneParts (s : State) : Except String Unit := do
     if causes ≠ [] ∧ target.node ∉ causes ∧ causes ⊆ undone then
       throw s!"the undone splits {causes} delete the moved node {target.node}"
 
+/-- `isUncontendedText`, except that joins may be resumed. -/
+def isUncontendedOrResumedText (s : State) (member : Id) : Bool :=
+  let families := listConnectedFamilies s (listKind s .join).length [getTextFamily s member]
+  let entries := s.filter (·.node ∈ families)
+  (listKind entries .textHead).length ≤ 1 &&
+    (listKind entries .join).all fun join => isUncontendedJoin s join || isResumedJoin s join
+
+/-- Apart from spaces, `proposal` has the keys and characters that the paragraph `node` stores. -/
+def checkResumedText (s : State) (node : Id) (proposal : Text) : Except String (List String) := do
+  let removeSpaces (text : Text) := text.filter (·.2 ≠ (' '.toNat : Int))
+  let quoteText (text : Text) := (String.ofList (text.map (.ofNat ·.2.toNat))).quote
+  let stored := getStoredText s node
+  unless removeSpaces proposal = removeSpaces stored do
+    throw s!"{node} shows {quoteText proposal} at a resumed join, but stores {quoteText stored}"
+  return ["text of a resumed join"]
+
 /-- The text rule allows the `proposal` that Java shows for the paragraph `node`. -/
 def checkText (s : State) (node : Id) (proposal : Text) : Except String (List String) := do
   let heads := listHeads s node
   if !isPlainFamily s node && isUncontendedText s node then return ["uncontended joined text"]
+  if !isPlainFamily s node && isUncontendedOrResumedText s node then
+    return ← checkResumedText s node proposal
   if heads.length ≤ 1 then return []
   unless isPlainText s node do return ["concurrent text outside the model"]
   (listRegions heads (listCells s node proposal)).flatMapM fun region => do

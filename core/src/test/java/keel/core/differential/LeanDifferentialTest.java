@@ -65,6 +65,7 @@ class LeanDifferentialTest {
   @Test
   void javaCoreAgreesOnTheTextOfAResumedJoin() {
     compareHistory(684);
+    assertThat(counts).containsKey("histories with text of a resumed join");
   }
 
   private void compareHistory(int seed) {

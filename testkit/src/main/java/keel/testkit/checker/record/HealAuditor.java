@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.net.URLEncoder;
 import java.security.DigestInputStream;
 import java.security.MessageDigest;
@@ -84,16 +85,19 @@ final class HealAuditor implements AutoCloseable {
    */
   History.Heal compareExports(long healMillis, @Nullable LoadGate gate)
       throws InterruptedException {
-    CountDownLatch pendingHeaders = new CountDownLatch(context.peers().size() + 1);
-    Future<?> snapshot =
-        executor.submit(
-            () -> {
-              recordSnapshot(pendingHeaders);
-              return null;
-            });
+    CountDownLatch pendingHeaders = new CountDownLatch(context.peers().size());
+    List<String> errors = new ArrayList<>();
+    int parsedIndex = 0;
+    try {
+      parsedIndex = selectPeerWithHistory().index();
+    } catch (IOException e) {
+      errors.add("no peer with the history was found: " + e);
+    }
     List<Future<Optional<String>>> digests = new ArrayList<>();
     for (PeerConnection peer : context.peers()) {
-      digests.add(executor.submit(() -> digestExport(peer, pendingHeaders, gate == null)));
+      boolean isParsed = peer.index() == parsedIndex;
+      digests.add(
+          executor.submit(() -> digestExport(peer, pendingHeaders, gate == null, isParsed)));
     }
     pendingHeaders.await();
     long exportMillis = System.currentTimeMillis();
@@ -101,7 +105,6 @@ final class HealAuditor implements AutoCloseable {
       gate.openGate();
     }
     Map<String, List<Integer>> peersByDigest = new TreeMap<>();
-    List<String> errors = new ArrayList<>();
     for (PeerConnection peer : context.peers()) {
       try {
         digests
@@ -116,33 +119,21 @@ final class HealAuditor implements AutoCloseable {
         errors.add(peer + " gave no whole export: " + e.getCause());
       }
     }
-    try {
-      snapshot.get();
-    } catch (ExecutionException e) {
-      if (errors.isEmpty()) { // A peer whose export fails is reported once.
-        errors.add("no export with whole sides was read: " + e.getCause());
-      }
-    }
     History.Heal heal = new History.Heal(healMillis, exportMillis, peersByDigest, errors);
     context.history().heals().add(heal);
     return heal;
   }
 
-  /** Equal digests extend the checks on this one parsed export to all peers. */
-  private void recordSnapshot(CountDownLatch pendingHeaders)
-      throws IOException, InterruptedException {
-    long startMillis = System.currentTimeMillis();
-    PeerConnection peer;
-    PeerConnection.Download export;
+  /** Equal digests extend the checks on this one parsed export, {@code body}, to all peers. */
+  private void recordSnapshot(
+      PeerConnection peer,
+      InputStream body,
+      InputStream wholeSides,
+      long startMillis,
+      long endMillis)
+      throws IOException {
+    WholeSideReader sideReader = new WholeSideReader(wholeSides);
     try {
-      peer = selectPeerWithHistory();
-      export = peer.openExportWithWholeSides();
-    } finally {
-      pendingHeaders.countDown();
-    }
-    long endMillis = System.currentTimeMillis();
-    try (export) {
-      pendingHeaders.await();
       context
           .history()
           .snapshots()
@@ -150,12 +141,17 @@ final class HealAuditor implements AutoCloseable {
               context
                   .manual()
                   .readSnapshot(
-                      export.body(), peer.index(), startMillis, endMillis, true, _ -> {}));
-    } catch (IOException e) {
-      if (!isPausedSince(peer, endMillis)) {
-        throw e;
-      }
+                      body,
+                      peer.index(),
+                      startMillis,
+                      endMillis,
+                      true,
+                      sideReader::completeSides,
+                      _ -> {}));
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
     }
+    sideReader.checkEnd();
   }
 
   /** Rotates with the heals. A peer without the history cannot read an archived side. */
@@ -181,21 +177,37 @@ final class HealAuditor implements AutoCloseable {
    * read failed.
    */
   private Optional<String> digestExport(
-      PeerConnection peer, CountDownLatch pendingHeaders, boolean includesConflicts)
+      PeerConnection peer,
+      CountDownLatch pendingHeaders,
+      boolean includesConflicts,
+      boolean isParsed)
       throws IOException, InterruptedException, NoSuchAlgorithmException {
-    PeerConnection.Download export;
+    long startMillis = System.currentTimeMillis();
+    PeerConnection.Download export = null;
+    PeerConnection.Download wholeSides;
     try {
       export = peer.openExport();
+      wholeSides = isParsed ? peer.openExportWithWholeSides() : null;
+    } catch (IOException e) {
+      if (export != null) {
+        export.close();
+      }
+      throw e;
     } finally {
       pendingHeaders.countDown();
     }
     long endMillis = System.currentTimeMillis();
-    try (export) {
+    try (PeerConnection.Download plain = export;
+        wholeSides) {
       // Bodies would compete for bandwidth with the headers, whose arrival is timed.
       pendingHeaders.await();
       MessageDigest digest = MessageDigest.getInstance("SHA-256");
-      DigestInputStream body = new DigestInputStream(export.body(), digest);
-      readInSlices(body);
+      DigestInputStream body = new DigestInputStream(plain.body(), digest);
+      if (wholeSides == null) {
+        readInSlices(body);
+      } else {
+        recordSnapshot(peer, body, wholeSides.body(), startMillis, endMillis);
+      }
       if (includesConflicts) {
         digestConflicts(peer, digest);
       }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import keel.testkit.checker.history.Snapshot;
 import keel.testkit.workload.ExportValidator;
@@ -68,8 +69,22 @@ final class InitialManual {
       boolean isSettled,
       Consumer<ExportedNode> consumer)
       throws IOException {
+    return readSnapshot(export, peer, startMillis, endMillis, isSettled, node -> node, consumer);
+  }
+
+  /** Checks the result of {@code sideReader} for each node of {@code export}. */
+  Snapshot readSnapshot(
+      InputStream export,
+      int peer,
+      long startMillis,
+      long endMillis,
+      boolean isSettled,
+      UnaryOperator<ExportedNode> sideReader,
+      Consumer<ExportedNode> consumer)
+      throws IOException {
     Comparison comparison = new Comparison();
-    ExportedNode.readAll(export, consumer.andThen(comparison::addNode));
+    Consumer<ExportedNode> checker = consumer.andThen(comparison::addNode);
+    ExportedNode.readAll(export, node -> checker.accept(sideReader.apply(node)));
     comparison.runValidation(comparison.validator::checkComplete);
     if (comparison.initialCount != nodes.size()) {
       comparison.errors.add(

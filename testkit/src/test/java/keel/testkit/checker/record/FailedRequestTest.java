@@ -92,6 +92,27 @@ class FailedRequestTest {
         .contains("because the next fault began: " + expectedInterruptedCount);
   }
 
+  @ParameterizedTest
+  @CsvSource({"50 Nm, 0", "60 Nm, 1"})
+  void exportWithWholeSidesMustMatchTheHashedExport(String plainText, int expectedErrorCount)
+      throws Exception {
+    server.createContext(
+        "/api/v1/export",
+        exchange -> {
+          try (exchange) {
+            boolean hasWholeSides = exchange.getRequestURI().getQuery().contains("wholeSides");
+            String body = hasWholeSides ? MANUAL : MANUAL.replace("50 Nm", plainText);
+            exchange.sendResponseHeaders(200, 0);
+            exchange.getResponseBody().write(body.getBytes(UTF_8));
+          }
+        });
+    addReply("/status", 200, "{}");
+
+    try (HealAuditor auditor = new HealAuditor(context)) {
+      assertThat(auditor.compareExports(0, new LoadGate()).errors()).hasSize(expectedErrorCount);
+    }
+  }
+
   private void addReply(String path, int statusCode, String body) {
     server.createContext(
         "/api/v1" + path,
