@@ -21,7 +21,7 @@ replayed 14 checker seeds; the other verdicts rest on the tests' source and the 
 | "Overlapping splits, joins … with no conflict", 1 of 8,000 | The entry describes silent faults, but the tree seeds that were replayed all list a conflict. | Name a seed that is still silent and fix it, or rewrite the entry. |
 
 The checker's runs are also incomplete: [`hot_paragraph`](intention-runs-sides.md) has 10,500 live histories and no offline ones, of 50,000 each.
-One proof [became weaker](replaced-tests.md#from-08f2dd8b-to-e3e3afe8), for resumed joins.
+The Lean replay [checks resumed joins again](replaced-tests.md#two-checks-restored), apart from spaces; no theorem covers them.
 
 ## The checker's rule is imprecise
 

@@ -84,3 +84,22 @@ A model that wrote none of these changes read every removed line of the tests an
 | `9e71220c`, `KnownOrderLimitsTest`; `KnownTreeFaultsTest` | The delayed insert moved to `DelayedInsertTest`, with more cases. Every removed seed is still in a test. |
 | `two-typists.spec.ts` | Stricter: four expected failures moved to `two-typists-undo.spec.ts`, with exact texts. |
 | `90cf5b1c`, `ReleasedDataUpgradeTest` | The hash of format 2's merge results changed. Format 4 is unreleased, so that is allowed, but the commit does not say which result changed. |
+
+## Two checks restored
+
+**Resumed joins (`57dde083`).** If only a resumed join keeps a text from being uncontended, `checkResumedText` requires the stored keys and characters, apart from spaces.
+All 600 histories pass, and the test of seed 684 now asserts that the check ran. In one recorded request, Java's characters were replaced with "X":
+the former replay accepted it, and this one answers `816:7 shows "X" at a resumed join, but stores "丛"`.
+The positions of spaces are still unchecked there, and `uncontended_join_shows_as_typed` still excludes the case.
+
+**The parsed export (`90cf5b1c`).** `HealAuditor` again parses the bytes that it hashes. It reads that peer's `wholeSides=true` export in lockstep,
+and takes from it only the sides that contain `[…]`. Any other difference in a parsed node, apart from the sides' texts, is an error.
+
+### Why format 2's merge hash changed
+
+`90cf5b1c` only recorded the hash. The cause is `81cbdaa8`: the test passes on its parent, and fails on it with the new value, `53590d7c2f0f3db1`.
+Two incomplete sides with equal known text used to be listed once. They can differ in the text that `[…]` stands for, so `identifyUnknownText` now keeps them apart.
+The two commits' exports of the `publisher` fixture differ in three lines. Each has one more such side, and no shown text or mark differs.
+
+`identifyUnknownText` does not apply under the legacy rules, by which a stored release is replayed.
+`releasesKeepTheirBytesOnTheIssuerAndOnAJoiner` passes: each stored release in its fixtures has the SHA-256 that was recorded with it.
