@@ -509,7 +509,7 @@ class CompositionTest {
 
   private static TestRuntime createRuntime(long seed) {
     TestRuntime created = new TestRuntime(seed);
-    created.compositionPolicy = new CompositionPolicy(4, 0, 8 << 10, 50);
+    created.compositionPolicy = new CompositionPolicy(4, 0, 11 << 10, 50);
     return created;
   }
 
