@@ -32,3 +32,18 @@ With the order detector, the same seeds give no violation in `structure`, and on
 change an order, and `structure` 300049945 revives content.
 
 300014099 passes since. In 300049945, the redo of a split part's join undid the split, which a concurrent deletion's copy of the boundary overrode. `JoinConflicts` looked for the undo only in the part; it now also looks in the host.
+
+## Remainder
+
+`KnownTreeFaultsTest` has these seeds. The causes are read from the minimized histories, at `209cdde1` or earlier. All text stays shown in each.
+
+| Seed | History | Reported | Recovery |
+| --- | --- | --- | --- |
+| `nesting` 200037117 | An outdent, an undone indent and a heading reorder two inserts and a step. | `changed_order`, which names only one of the inserts | A move |
+| `structure` 21076228 | The undo of a join revives a part in a deleted section, and the redo leaves it. | `moved_while_deleted` | A deletion |
+| `nesting` 21071997 | A redone outdent competes with a rejected move, and its undo changes nothing. | `changed_order` | A move |
+| `nesting` 8233810 | An undone outdent retires a rejected move, so a concurrent indent applies instead of being rejected. | The conflicts of the surrounding moves | A move |
+| `structure` 300044182 | Two authors split a section at one point, and each part is restored; one restore is undone. A step passes a concurrent insert. | **No** | A move |
+| `nesting` 300036201 | An undone outdent is redone after a substep was outdented into the same list. The steps pass that substep. | **No** | A move |
+
+No fix was attempted for the two silent ones.
