@@ -17,10 +17,9 @@ replayed 14 checker seeds; the other verdicts rest on the tests' source and the 
 | `undoRemovesNoExponentFromAConcurrentVersionOfFormatTwo` | The versions are "5 Pa" and "206 Pa", so 20⁶ cannot be recovered in the conflict. The history has the mark, and no redesign was built. | Read that side's marks from the history, as for an archived side. The merge itself need not change. |
 | `spans` 200006025: a resize to 1×1 gives 2×1 | A value fills a slot that its author left empty, with no notice. The seed's test fails for another reason. | Refuse a resize whose result is not the requested extent, and test that. |
 | Holders say "yes" while a known copy's last neighbours are off | The information exists, the fix is known, and only the copy that never linked has a test and a confirmation. | Pass receipts on, or qualify the answer. |
-| A side in a joined paragraph keeps `[…]` | The replay [was built and failed](archived-sides.md), so it could stay, but it has no test. | Add the expected failure. |
 | "Overlapping splits, joins … with no conflict", 1 of 8,000 | The entry describes silent faults, but the tree seeds that were replayed all list a conflict. | Name a seed that is still silent and fix it, or rewrite the entry. |
 
-The checker's runs are also incomplete: [`hot_paragraph`](intention-runs-sides.md) has 10,500 live histories and no offline ones, of 50,000 each.
+[`hot_paragraph`](intention-runs-sides.md) has five doubled tokens in 100,000 histories. Two are traced to listed sides; the seeds of the other three are unknown.
 The Lean replay [checks resumed joins again](replaced-tests.md#two-checks-restored), apart from spaces; no theorem covers them.
 
 ## The checker's rule is imprecise
@@ -35,6 +34,7 @@ Exempting exactly the slots that a resize removes would be as strict. It would a
 | `SourceScopeTest`: a step that an earlier release copied | Gone: the insert names no original. The warning is marked as uncertain. |
 | `SourceScopeTest`: an earlier import prints a whole file | Nothing is lost or hidden, and a note names the other topics. The authors' intent is gone, and the fix that was built removed reviewed content. |
 | A side lacks an edge word, or has a partly erased one (`SideRangeSeedsTest`) | Reported. In 200022495 and 200039489, another side has the missing word. A reviewer must combine the sides, as choosing that one drops it. |
+| A side in a joined paragraph keeps `[…]` (`prunedSideInAJoinedParagraphIsReadFromTheHistory`) | Redesign failed: [the replay](archived-sides.md) gave wrong text after a join. It takes about 70 missed deletions. |
 | A doubled word across competing splits or in a hot paragraph; a doubled mark with three typists | Reported |
 | `splitInsideAGrowingWordLeavesItWhole`; a blank range after two authors' pruning | Reported: a side is whole. |
 | `revertOfAStaleSpliceShowsTheSideThatItHid` | Reported: the conflict stays listed. |

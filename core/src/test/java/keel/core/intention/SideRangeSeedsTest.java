@@ -2,6 +2,7 @@ package keel.core.intention;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.BitSet;
 import keel.core.intention.IntentionChecker.WorkloadType;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -55,6 +56,16 @@ class SideRangeSeedsTest {
   void resumedJoinAddsNoSpace() {
     assertHistoriesPass(
         WorkloadType.TRACED_CHARACTERS, ClockMode.LIVE, 8010316, 8212907, 8216557, 9013241);
+  }
+
+  /** See journal/intention-runs-sides.md. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void sideRepeatsNoWordThatIsShownBeyondItsBounds() {
+    assertThat(
+            WorkloadType.HOT_PARAGRAPH.runHistory(ClockMode.OFFLINE, 200009229, new BitSet())
+                .violation)
+        .isNull();
   }
 
   private static void assertHistoriesPass(WorkloadType type, ClockMode clockMode, long... seeds) {

@@ -77,6 +77,27 @@ class TextPruningTest {
   }
 
   @Test
+  void prunedSideInAJoinedParagraphIsFlaggedAndNeverShown() {
+    Peer pruner = mergePrunedSideInJoinedParagraph();
+
+    assertThat(pruner.getText("p")).startsWith("Set it to 50 Nm.");
+    assertThat(listSides(pruner).getLast()).contains("[…]55 Nm.");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a replay has no tree, so it cannot decide whether a join applies",
+      withExceptions = AssertionError.class)
+  void prunedSideInAJoinedParagraphIsReadFromTheHistory() {
+    Peer pruner = mergePrunedSideInJoinedParagraph();
+
+    assertThat(pruner.readSides(pruner.document.listConflicts().getFirst()).getLast())
+        .isNotNull()
+        .extracting(Conflict.Side::value)
+        .isEqualTo("Set it to 155 Nm.");
+  }
+
+  @Test
   void prunedSideIsUnknownIfTheHistoryLacksAnyEdit() {
     List<Peer> peers = createPeers("Set it to 1150 Nm");
     Peer pruner = peers.getFirst();
@@ -192,6 +213,19 @@ class TextPruningTest {
     peers.getFirst().spliceText("p", 0, 0, text);
     Peer.synchronize(peers);
     return peers;
+  }
+
+  private static Peer mergePrunedSideInJoinedParagraph() {
+    List<Peer> peers = Scenario.createPeers("P(p q'Then wait')", 2);
+    Peer pruner = peers.getFirst();
+    pruner.spliceText("p", 0, 0, "Set it to 150 Nm. ");
+    pruner.joinText("q", "p");
+    Peer.synchronize(peers);
+    pruner.replaceText("p", "1", "");
+    pruneTombstones(pruner);
+    peers.getLast().replaceText("p", "0", "5");
+    Peer.synchronize(peers);
+    return pruner;
   }
 
   private static void pruneTombstones(Peer peer) {
