@@ -35,15 +35,31 @@ If the space at a side's bound is removed, the range takes in the next word, whi
 Adding that word when the conflict is read, as for a join, fixed 17, but doubled a word in `hot_paragraph` seed 24.
 The upper bound is a matter for `SideExtender`, which knows the versions.
 
+## Extra spaces
+
+Six violations were silent. The merge put the space between a join and concurrent typing at the end of the first text, under a key of whoever stored it.
+Deleting the joined paragraph left it behind, and two authors stored two. It now precedes the joined text, under a key that depends on that text alone.
+The cost: separating the paragraphs leaves the second with a leading space. [Resumed joins](resumed-joins.md) had another cause.
+
+After both fixes, 50,000 histories each of `traced_characters` (live and offline) and `traced_words` (live) failed only on seeds of the table below.
+
 ## Remainder
 
-`SideRangeSeedsTest` has these seeds. The causes are read from the minimized histories, and no fix has confirmed them.
-`surrogate_pairs` fails on the seeds of `traced_characters`.
+These seeds were replayed with both clocks at `ccb16e4e`; the other histories were not run again there. `SideRangeSeedsTest` and `KnownTextFaultsTest` have the seeds.
+The causes are read from the minimized histories, and no fix has confirmed them. `surrogate_pairs` also fails on the seeds marked \*.
 
-| Cause | Violations | Conflict listed |
-| --- | --- | --- |
-| An undo removes the space at a side's lower bound, and the side lacks the preceding word. | 3 of those 19 | Yes |
-| A side is extended past a word that a join fused with its range. It loses that word, and gets a partly erased one. | 6 | Yes |
-| A word is erased key by key, and only a later key extends the side over it. | 10 | Yes |
-| A conflict spans competing splits, and a choice or a stale splice shows a word in both paragraphs. | 4 | Yes |
-| A merge puts a space between a join and concurrent typing, and an undo keeps or doubles it. No word changes. | 6 | No |
+"No token is lost" means that the history passes the remaining rules, `lost token` included, in a copy of the checker without the violated one.
+`sentences` and `characters` have no such rule, so their entries are read from the last view of the minimized history.
+
+| Workload | Seed | Clocks | Violation | Reported | All content is recoverable there |
+| --- | --- | --- | --- | --- | --- |
+| `sentences` | 200022495 | offline | An undo removes the space at a side's lower bound, and the side lacks the preceding word. | Conflict | Yes: the shown side has the word. |
+| `sentences` | 200043683 | both | The same | Conflict | Yes, likewise |
+| `characters` | 200027451, 200039489, 200042867 | both | A side is extended past a word that a join fused with its range. It loses that word, and gets a partly erased one. | Conflict | Yes: the shown side has the word, still fused, and the hidden one its author's change. |
+| `traced_characters` | 200003912\*, 200013765 | both | A word is erased key by key, and only a later key extends the side over it. | Conflict | Yes: no token is lost. |
+| `traced_characters` | 200009387\*, 200024670\* | live | The same | Conflict | Yes: no token is lost. |
+| `traced_words` | 200023177 | both | A conflict spans competing splits, and a choice or a stale splice shows a word in both paragraphs. | Conflict | Yes: no token is lost, and one copy is in the conflict's range. |
+| `traced_characters` | 200006063\* | offline | The same | Conflict | Yes, likewise |
+| `traced_characters` | 16036065, 20002265 (of earlier runs) | live | The same | Conflict | Yes, likewise |
+
+In the first five rows, choosing the faulty side as it is gives a wrong text: the reviewer must combine the sides.

@@ -14,7 +14,7 @@ The intention checker and independent testers (models) found these. Each has an 
 | Several overlapping indents and undos reorder steps (8441949 and others). | None for these seeds | [Other fixes of the order](restored-order-is-wrong.md) did not close them. |
 | A reused row that is restored after a column command has the former columns. | None | Counting deleted references would refuse column commands for good. |
 | The copy in a moved row keeps a concurrently deleted column, marked as retained. | None | |
-| A joined paragraph that is separated misses a concurrent change of its host's attribute, with no conflict. | None | |
+| A joined paragraph that is separated misses a concurrent change of its host's attribute, with no conflict. | A separation acknowledges the changes that its author saw. | [Fixed](../resumed-joins.md). |
 
 The delayed warning and the overlapping indents were [fixed later](../order-detector.md).
 
