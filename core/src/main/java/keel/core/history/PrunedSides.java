@@ -78,6 +78,34 @@ final class PrunedSides {
     return null;
   }
 
+  /**
+   * Returns the complete {@code side} with the marks that its author saw, or null if those are not
+   * determined. An undo of format 2 removes a mark from concurrent versions too.
+   */
+  @Nullable MarkedText replayMarks(HiddenSide side) {
+    if (edits.stream().anyMatch(steps -> steps.hasJoin || mayChangeMarksWithoutHead(steps))) {
+      return null;
+    }
+    for (Merge merge : merges.reversed()) {
+      for (HiddenSide original : merge.item.content().sides()) {
+        if (original.author() == side.author() && original.text().equals(side.text())) {
+          List<MarkedText> texts = listCandidateTexts(merge, original);
+          if (!texts.isEmpty()) {
+            return texts.size() == 1 && texts.getFirst().text().equals(side.text())
+                ? texts.getFirst()
+                : null;
+          }
+        }
+      }
+    }
+    return null;
+  }
+
+  /** No head tells whether an author had seen such an edit. */
+  private static boolean mayChangeMarksWithoutHead(TextSteps steps) {
+    return steps.heads.isEmpty() && (steps.insertsMark || !steps.removedEntryIds.isEmpty());
+  }
+
   /** A replay has no tree, so its range can differ from the side's after a move. */
   private static boolean containsKnownText(String text, HiddenSide side) {
     int offset = 0;

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import keel.core.Conflict;
 import keel.core.conflict.TextConflict;
 import keel.core.conflict.TextConflicts;
@@ -27,6 +28,8 @@ public final class SideHistory {
       this(archived.author(), archived.baseDelta());
     }
   }
+
+  private static final Pattern ADJACENT_DIGITS = Pattern.compile("[0-9][-+−]?[0-9]");
 
   private final Map<SideId, HiddenSide> sidesById = new HashMap<>();
 
@@ -56,6 +59,12 @@ public final class SideHistory {
     return side.value() != null && side.value().contains(Words.UNKNOWN_TEXT);
   }
 
+  /** Returns whether the history may have text or an exponent that {@code side} lacks. */
+  public static boolean needsHistory(Conflict.Side side) {
+    return mayBeIncomplete(side)
+        || (side.value() != null && ADJACENT_DIGITS.matcher(side.value()).find());
+  }
+
   /**
    * Returns the sides of {@code conflict}, which {@code current} lists, each with its whole text.
    * An element is null if the edits of {@code reader} do not determine that text.
@@ -64,7 +73,7 @@ public final class SideHistory {
       ComparedState current, Conflict conflict, EditReader reader) {
     List<Conflict.@Nullable Side> sides = new ArrayList<>(conflict.sides());
     if (conflict.kind() != Conflict.Kind.CONCURRENT_TEXT
-        || conflict.sides().stream().noneMatch(SideHistory::mayBeIncomplete)) {
+        || conflict.sides().stream().noneMatch(SideHistory::needsHistory)) {
       return sides;
     }
     NodeSource nodes = current.nodes();
@@ -99,8 +108,19 @@ public final class SideHistory {
   private @Nullable MarkedText readVersion(TextConflict.Version version) {
     MarkedText listed = new MarkedText(version.text(), version.marks());
     HiddenSide hidden = version.hidden();
-    if (hidden == null || !hidden.isIncomplete()) {
+    if (hidden == null) {
       return listed;
+    }
+    if (!hidden.isIncomplete()) {
+      MarkedText replayed =
+          prunedSides != null
+                  && hidden.marks().isEmpty()
+                  && ADJACENT_DIGITS.matcher(hidden.text()).find()
+              ? prunedSides.replayMarks(hidden)
+              : null;
+      return replayed == null || replayed.marks().isEmpty()
+          ? listed
+          : listed.replaceRange(version.hiddenOffset(), hidden.text().length(), replayed);
     }
     MarkedText text = readHiddenSide(hidden);
     return text == null

@@ -8,6 +8,7 @@ import java.util.List;
 import keel.core.Edit;
 import keel.core.codec.EditDecoder;
 import keel.core.state.Entry;
+import keel.core.state.EntryKind;
 import keel.core.state.SiteTable;
 import keel.core.state.StepSink;
 import keel.core.text.Patch;
@@ -20,6 +21,7 @@ final class TextSteps implements StepSink {
   final LongList removedEntryIds = new LongArrayList();
   boolean changesCharacters;
   boolean hasJoin;
+  boolean insertsMark;
 
   private final LongSet sourceIds;
 
@@ -45,6 +47,7 @@ final class TextSteps implements StepSink {
     } else if (entry instanceof Entry.TextSides sides && sourceIds.contains(nodeId)) {
       sideEntries.add(new Patch.Item<>(nodeId, sides));
     }
+    insertsMark |= entry.kind() == EntryKind.MARK && sourceIds.contains(nodeId);
     hasJoin |= entry instanceof Entry.Join && sourceIds.contains(nodeId);
   }
 

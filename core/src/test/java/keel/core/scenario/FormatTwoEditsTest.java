@@ -14,7 +14,6 @@ import keel.core.document.Document;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Merges edits that release 0.2.0 made; see testkit/fixtures/WriteFormatTwoEdits.java. */
 class FormatTwoEditsTest {
@@ -44,14 +43,15 @@ class FormatTwoEditsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "neither edit records the mark", withExceptions = AssertionError.class)
   void undoRemovesNoExponentFromAConcurrentVersionOfFormatTwo() {
     List<Edit> edits = readEdits("undone exponent");
     Peer peer = new Peer(Map.of("p", Document.listCreatedNodes(edits.getFirst()).getFirst()), 1);
     peer.receiveEdits(edits);
     peer.receiveEdits(readEdits("changed base of the exponent"));
 
-    assertThat(listVersions(peer)).anyMatch(version -> version.contains("20^6"));
+    assertThat(peer.readSides(peer.document.listConflicts().getFirst()))
+        .map(side -> renderText(side.value(), side.marks()))
+        .anyMatch(version -> version.contains("20^6"));
   }
 
   @Test

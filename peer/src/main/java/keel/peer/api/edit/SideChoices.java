@@ -37,7 +37,7 @@ public final class SideChoices {
     }
     if (index < 0
         || index >= conflict.sides().size()
-        || !SideHistory.mayBeIncomplete(conflict.sides().get(index))) {
+        || !SideHistory.needsHistory(conflict.sides().get(index))) {
       return operation;
     }
     Conflict.Side side = snapshot.readSides(conflict, edits::forEachEditAcrossGaps).get(index);
