@@ -25,7 +25,8 @@ In `spans` 200008970 and 200006025, an undo and concurrent edits divide a cell i
 the reported slot is one that this resize removed. Its author sees that result at once, and the other slots keep their values.
 
 The rule exempts a resize, but compares rows and columns separately for all parts together. The other part still covers the column, so the exemption misses.
-A rule that compared slots would accept both histories. It was not changed, and `resizeOfOnePartOfADividedCellIsNoViolation` is expected to fail.
+The rule now also exempts exactly the slots that a resize removes, and accepts both histories.
 
-200006025 also shows a fault that no rule reports: the resize to one row gives two. `SpanRows.markRows` leaves a row with a copy to that copy, but here the copy is in another column.
-The imported cell covered that slot with the same value, so it shows no value where no author saw it.
+200006025 also showed a fault that no rule reported: the resize to one row gave two. `SpanRows.markRows` leaves a row with a copy to that copy, but here the copy is in another column.
+The imported cell covered that slot with the same value, so it showed no value where no author saw it.
+`SpanRows.endSpanAtCopy` now marks that row, and the workload checks the extent after each resize.

@@ -156,6 +156,19 @@ public final class SpanRows {
     return markRows(currentKey, rowSpan);
   }
 
+  /**
+   * Ends the span after {@code rowSpan} rows if the next row has a copy, which {@link #setRowSpan}
+   * leaves unmarked. The mark does not affect that copy, whose span begins in that row.
+   */
+  public List<Operation> endSpanAtCopy(int rowSpan) {
+    int index = rowIndex + rowSpan;
+    return rowSpan <= countRows() && hasCopy(index)
+        ? List.of(
+            new Operation.SetAttribute(
+                rows.get(index).node().id(), currentKey.formatName(MERGED), "false"))
+        : List.of();
+  }
+
   /** Returns the operations that make {@code moreRows} count the current rows. */
   public List<Operation> translateMoreRows(int moreRows) {
     PinKey key = new PinKey(currentKey.spanId, moreRows);

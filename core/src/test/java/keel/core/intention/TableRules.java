@@ -101,9 +101,15 @@ final class TableRules {
     }
     Set<List<Object>> expected = new HashSet<>();
     history.listEarlierViews(merged).forEach(view -> expected.addAll(listCoverage(view)));
+    Set<List<Object>> removedSlots = new HashSet<>();
     for (Action action : history.listActions(merged)) {
       if (action.getOriginal().kind() == Kind.SPAN) {
         Id resized = findOriginal(action.after(), action.node());
+        Set<List<Object>> remainingSlots = listCoveredSlots(action.after(), resized);
+        removedSlots.removeAll(remainingSlots);
+        listCoveredSlots(action.before(), resized).stream()
+            .filter(slot -> !remainingSlots.contains(slot))
+            .forEach(removedSlots::add);
         Set<List<Object>> covered = listCoverage(action.after());
         expected.removeIf(
             pair ->
@@ -119,6 +125,7 @@ final class TableRules {
           if (cell.entries().isEmpty()
               && !column.isRetained()
               && row.node().state() == NodeState.LIVE
+              && !removedSlots.contains(List.of(original, row.node().id(), column.id()))
               && expected.contains(List.of(original, row.node().id()))
               && expected.contains(List.of(original, column.id()))) {
             throw new Violation("slot without its merged value", value);
@@ -126,6 +133,28 @@ final class TableRules {
         }
       }
     }
+  }
+
+  /**
+   * Returns {@code original}, the row id and the column id for each slot that it or a copy covers.
+   */
+  private static Set<List<Object>> listCoveredSlots(View view, Id original) {
+    Set<List<Object>> slots = new HashSet<>();
+    List<Id> rows = listRows(view);
+    List<String> columns = listColumns(view);
+    for (int rowIndex = 0; rowIndex < rows.size(); rowIndex++) {
+      for (Grid.Cell cell : view.grid.rows().get(rowIndex).cells()) {
+        if (!cell.entries().isEmpty()
+            && findOriginal(view, cell.entries().getFirst().id()).equals(original)) {
+          for (Id row : rows.subList(rowIndex, rowIndex + cell.rowSpan())) {
+            columns
+                .subList(cell.columnIndex(), cell.columnIndex() + cell.columnSpan())
+                .forEach(column -> slots.add(List.of(original, row, column)));
+          }
+        }
+      }
+    }
+    return slots;
   }
 
   /** Returns a pair of the original entry and the id of each row and column that a cell covers. */

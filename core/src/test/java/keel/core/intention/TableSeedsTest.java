@@ -70,11 +70,13 @@ class TableSeedsTest {
 
   /** See journal/intention-runs-tables.md. */
   @Test
-  @ExpectedToFail(
-      value = "the rule ignores a resize if another part of the cell covers the removed column",
-      withExceptions = AssertionError.class)
   void resizeOfOnePartOfADividedCellIsNoViolation() {
     assertNoViolation(WorkloadType.SPANS, 200008970);
+  }
+
+  /** The next row has a copy of the cell in another column. */
+  @Test
+  void resizeOfOnePartOfADividedCellHasTheRequestedExtent() {
     assertNoViolation(WorkloadType.SPANS, 200006025);
   }
 

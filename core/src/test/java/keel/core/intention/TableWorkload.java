@@ -104,18 +104,36 @@ class TableWorkload extends Workload {
               moved);
         }
       }
-      case 5, 6, 7 ->
-          applyPlan(
-              author,
-              Kind.SPAN,
-              "row " + row + " column " + column + " to " + rowSpan + "x" + columnSpan,
-              () -> planner.planSetSpans(row, column, rowSpan, columnSpan));
+      case 5, 6, 7 -> {
+        if (applyPlan(
+            author,
+            Kind.SPAN,
+            "row " + row + " column " + column + " to " + rowSpan + "x" + columnSpan,
+            () -> planner.planSetSpans(row, column, rowSpan, columnSpan))) {
+          checkExtent(grid, author.view.grid, row, column, List.of(rowSpan, columnSpan));
+        }
+      }
       default -> typeValue(author, planner, row, random);
     }
     Grid result = author.view.grid;
     checkIds("rows after a local command", grid, expectedRows, listRowIds(result));
     if (!result.rows().isEmpty()) { // The rows of a plain table define its columns.
       checkIds("columns after a local command", grid, expectedColumns, listColumnIds(result));
+    }
+  }
+
+  /** A resized cell has {@code expectedSpans}, unless a retained row or column has vanished. */
+  private static void checkExtent(
+      Grid before, Grid after, int rowIndex, int columnIndex, List<Integer> expectedSpans) {
+    if (before.rows().size() != after.rows().size()
+        || before.columns().size() != after.columns().size()) {
+      return;
+    }
+    for (Grid.Cell cell : after.rows().get(rowIndex).cells()) {
+      if (cell.columnIndex() == columnIndex) {
+        checkEqual(
+            "extent after a resize", expectedSpans, List.of(cell.rowSpan(), cell.columnSpan()));
+      }
     }
   }
 

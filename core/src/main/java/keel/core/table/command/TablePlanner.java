@@ -376,6 +376,11 @@ public final class TablePlanner {
         findEntry(rowIndex, entry)
             .setColumns(listIds(grid.columns().subList(columnIndex, columnIndex + columnSpan))));
     operations.addAll(spanRows.setRowSpan(rowSpan));
+    if (rowIndex + rowSpan < groupEnd
+        && grid.rows().get(rowIndex + rowSpan).cells().stream()
+            .noneMatch(cell -> cell.columnIndex() == columnIndex && !cell.entries().isEmpty())) {
+      operations.addAll(spanRows.endSpanAtCopy(rowSpan));
+    }
     if (EntryCopies.isCopy(entry)) {
       operations.add(new Operation.SetAttribute(entry.id(), EntryCopies.RESIZED, "true"));
     }
