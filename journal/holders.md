@@ -27,6 +27,9 @@ In the simulator, where every peer edits:
 | 100 | 190 B/s | |
 | 1,000 | 251 B/s | 1,000 reports; 173 KB over all links together |
 
+A plain copy announces itself in a poll, after 1 s and then with exponential backoff up to 10 minutes. Every peer that it reaches stores its id and
+reports it as unconfirmed unless a receipt or answer of it is found. Passing receipts on at shutdown was not built: it would miss a crash.
+
 ## What it does not know
 
 - An absent device is unconfirmed while its last neighbours are absent too, as at night. Passing receipts on before a shutdown would fix that.

@@ -15,17 +15,10 @@ replayed 14 checker seeds; the other verdicts rest on the tests' source and the 
 | --- | --- | --- |
 | Typing or undo at one paragraph's start fuses words, in 9 of 50 random runs (added in `36a11d17`) | Listed, but in plain use, and no test shows that the sides are whole. | That test, or a fix. |
 | `undoRemovesNoExponentFromAConcurrentVersionOfFormatTwo` | The versions are "5 Pa" and "206 Pa", so 20⁶ cannot be recovered in the conflict. The history has the mark, and no redesign was built. | Read that side's marks from the history, as for an archived side. The merge itself need not change. |
-| `spans` 200006025: a resize to 1×1 gives 2×1 | A value fills a slot that its author left empty, with no notice. The seed's test fails for another reason. | Refuse a resize whose result is not the requested extent, and test that. |
-| Holders say "yes" while a known copy's last neighbours are off | The information exists, the fix is known, and only the copy that never linked has a test and a confirmation. | Pass receipts on, or qualify the answer. |
 | "Overlapping splits, joins … with no conflict", 1 of 8,000 | The entry describes silent faults, but the tree seeds that were replayed all list a conflict. | Name a seed that is still silent and fix it, or rewrite the entry. |
 
 [`hot_paragraph`](intention-runs-sides.md) has five doubled tokens in 100,000 histories. Two are traced to listed sides; the seeds of the other three are unknown.
 The Lean replay [checks resumed joins again](replaced-tests.md#two-checks-restored), apart from spaces; no theorem covers them.
-
-## The checker's rule is imprecise
-
-In `spans` 200008970 and 200006025, the reported slots are those that the last resize removed, as its author asked. The violation is false in both.
-Exempting exactly the slots that a resize removes would be as strict. It would also make 200006025 pass, so its real fault needs a test of its own first.
 
 ## May stay
 

@@ -9,7 +9,7 @@
 - **Rejected:** A new key for a copy needs no change of the protocol. But a directory that was moved while it missed a revocation would lose its membership. This was reasoned, not built.
 - **Cost:** 8 bytes in each answer and in the first receipt of a link. A directory that was moved to another disk is "not confirmed" until it gets a new key; its row says that it has 2 copies.
 - **Tests:** `DeviceListTest.holdersDoesNotConfirmAnOfflineCopy` and `HoldingsTest`.
-- **Still open:** A copy is unknown if it has never linked, or while its last neighbours are off; [passing receipts on](../holders.md) would fix the latter. A disk image looks like a renamed computer,
+- **Still open:** A copy is unknown if it has never linked, or while every peer that received its [announcement](../holders.md) is off. A disk image looks like a renamed computer,
   and a copy with an equal host name and path like an old disk. `holdersDoesNotConfirmACopyThatHasNeverRun` is expected to fail.
 - **Confirmed by a second reader (a model),** for the copy that has never linked: copying writes nothing to the original and sends nothing, so every reachable disk is the same with and without it.
   That reader wrote the fix, so nobody else has checked its other limits.

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Holdings {
   private static final long SAVE_INTERVAL_MILLIS = 10_000;
+  private static final long MAX_ANNOUNCEMENT_INTERVAL_MILLIS = 600_000;
 
   private record Device(
       CopyIdentity identity,
@@ -50,6 +51,9 @@ public final class Holdings {
       table
           .getReceipts()
           .forEach((copy, receipt) -> addReport(copy.copyId(), receipt.describeEdit(edit)));
+      for (CopyKey copy : table.getAnnouncedCopies()) {
+        addReport(copy.copyId(), new Holding(copy.deviceKey(), false, false, false, 0));
+      }
       if (device == null) {
         return CompletableFuture.completedFuture(null);
       }
@@ -116,6 +120,8 @@ public final class Holdings {
   private LongFunction<CompletableFuture<byte[]>> reportSource =
       _ -> CompletableFuture.completedFuture(new byte[0]);
   private long savedMillis = Member.NEVER;
+  private long announcementDueMillis;
+  private long announcementIntervalMillis = 1000;
 
   public Holdings(Context context, Polls polls, BooleanSupplier lacksBlobs) {
     this.context = context;
@@ -125,6 +131,10 @@ public final class Holdings {
         Polls.Topic.EDIT,
         question -> new Census(new Id(question.readLong(), question.readInt(Integer.MAX_VALUE))));
     polls.addTopic(Polls.Topic.RECEIPT, question -> new ReceiptSearch(table, question.readLong()));
+    polls.addTopic(
+        Polls.Topic.COPY,
+        question ->
+            new CopyAnnouncement(table, new CopyKey(question.readLong(), question.readLong())));
     polls.addTopic(Polls.Topic.REPORT, question -> createReportSearch(question.readLong()));
   }
 
@@ -237,6 +247,9 @@ public final class Holdings {
 
   /** Call it with each heartbeat. */
   public void runPeriodicTasks(boolean isCatchingUp) {
+    if (device != null && !device.identity.listAncestorIds().isEmpty()) {
+      announceCopyIfDue(device.identity.getKey());
+    }
     if (device != null && !isCatchingUp) {
       device.sender.sendDueReceipts(this::isFetching);
       if (context.getMillis() - savedMillis >= SAVE_INTERVAL_MILLIS) {
@@ -245,7 +258,22 @@ public final class Holdings {
     }
   }
 
-  /** Saves the receipts if a neighbour has left since the last save. */
+  /** Repeats with exponential backoff, for the peers that were unreachable. */
+  private void announceCopyIfDue(CopyKey copy) {
+    if (context.neighbors.isEmpty() || context.getMillis() < announcementDueMillis) {
+      return;
+    }
+    announcementDueMillis = context.getMillis() + announcementIntervalMillis;
+    announcementIntervalMillis =
+        Math.min(2 * announcementIntervalMillis, MAX_ANNOUNCEMENT_INTERVAL_MILLIS);
+    ByteWriter question = new ByteWriter(2 * Long.BYTES);
+    question.writeLong(copy.deviceKey());
+    question.writeLong(copy.copyId());
+    polls.startPoll(
+        Polls.Topic.COPY, question.toByteArray(), new CopyAnnouncement(table, copy), () -> {});
+  }
+
+  /** Saves the receipts if a neighbour has left or a copy was announced since the last save. */
   @SuppressWarnings("FutureReturnValueIgnored") // The store reports its own failure.
   public void saveReceipts() {
     if (device != null && table.hasUnsavedDeparture()) {

@@ -2,7 +2,9 @@ package keel.replication.holding;
 
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
 import keel.core.ByteReader;
 import keel.replication.version.Counters;
 import keel.replication.wire.Connection;
@@ -25,7 +27,18 @@ final class ReceiptTable {
   /** The sum of the receipts on each link, since two copies of a device may be linked at once. */
   private final Map<Connection, Sender> senders = new HashMap<>();
 
+  /** Never evicted. Each is stored as an empty receipt with {@code millis} 0. */
+  private final Set<CopyKey> announcedCopies = new LinkedHashSet<>();
+
   private boolean hasUnsavedDeparture;
+
+  Set<CopyKey> getAnnouncedCopies() {
+    return announcedCopies;
+  }
+
+  void addAnnouncedCopy(CopyKey copy) {
+    hasUnsavedDeparture |= announcedCopies.add(copy);
+  }
 
   Map<CopyKey, Receipt> getReceipts() {
     return receipts;
@@ -72,12 +85,17 @@ final class ReceiptTable {
   byte[] prepareSave() {
     hasUnsavedDeparture = false;
     return ENVELOPE.encodeState(
-        writer ->
-            receipts.forEach(
-                (copy, receipt) -> {
-                  writer.writeLong(copy.copyId());
-                  receipt.writeTo(writer);
-                }));
+        writer -> {
+          for (CopyKey copy : announcedCopies) {
+            writer.writeLong(copy.copyId());
+            new Receipt(copy.deviceKey(), 0, false, new Counters()).writeTo(writer);
+          }
+          receipts.forEach(
+              (copy, receipt) -> {
+                writer.writeLong(copy.copyId());
+                receipt.writeTo(writer);
+              });
+        });
   }
 
   /** Adds the receipts of an earlier run; {@code state} may be empty. */
@@ -90,7 +108,12 @@ final class ReceiptTable {
     for (ByteReader reader = content.reader(); reader.hasRemaining(); ) {
       long copyId = content.version() == 1 ? CopyKey.UNKNOWN_COPY_ID : reader.readLong();
       Receipt receipt = Receipt.readFrom(reader);
-      stored.putFirst(new CopyKey(receipt.deviceKey(), copyId), receipt);
+      CopyKey copy = new CopyKey(receipt.deviceKey(), copyId);
+      if (receipt.millis() == 0) {
+        announcedCopies.add(copy);
+      } else {
+        stored.putFirst(copy, receipt);
+      }
     }
     stored.keySet().removeAll(receipts.keySet());
     stored.forEach(receipts::putFirst);

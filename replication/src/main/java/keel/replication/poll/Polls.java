@@ -29,7 +29,8 @@ public final class Polls {
     BLOB,
     EDIT,
     RECEIPT,
-    REPORT
+    REPORT,
+    COPY
   }
 
   private static final int TIMEOUT_MILLIS = 4000;

@@ -85,6 +85,26 @@ class HoldingsTest {
         .returns(false, Holding::isCurrent);
   }
 
+  @Test
+  void departedCopyIsUnconfirmedWithoutItsLastNeighbors() {
+    SimulatedCluster cluster = new SimulatedCluster(7, 30);
+    SimulatedPeer original = cluster.peers.getFirst();
+    SimulatedPeer copy = cluster.peers.getLast();
+    cluster.peers.subList(0, 29).forEach(this::startReceipts);
+    startReceipts(copy, getKey(original), new DirectoryLocation("host:/keel", "inode 1"));
+    startReceipts(copy, getKey(original), new DirectoryLocation("laptop:/keel", "inode 2"));
+    cluster.network.runFor(30_000);
+    List.copyOf(cluster.peers.subList(1, 30)).forEach(cluster::killPeer);
+    Id late = original.makeEdit(30).getId();
+    cluster.network.runFor(30_000);
+    startReceipts(cluster.restartPeer(original, false));
+    cluster.network.runFor(20_000);
+
+    assertThat(findHolders(cluster, late).get(getKey(original)))
+        .returns(false, Holding::holdsEdit)
+        .returns(2, Holding::copyCount);
+  }
+
   @ParameterizedTest
   @CsvSource({
     "host:/renamed,inode 1,0,1",
