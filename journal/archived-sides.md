@@ -39,3 +39,8 @@ four have a `[…]` that marks a join which a stale client had not seen, and hid
 
 **The shown text cannot be filled.** It is a function of the state, and peers with one version can have different parts of the history. If every side is incomplete,
 the range stays blank in a listed conflict, whose sides can now be read and chosen (`numberThatTwoPruningAuthorsChangedShowsOneOfTheirVersions`).
+
+## Exponents of format 2
+
+An undo of format 2 removed a mark from concurrent versions too, so a side read "206" for 20⁶. The same replay now restores the marks of a side that has adjacent digits and no mark.
+Edits carry no format version, so the card and a choice read the paragraph's history for every such side. That cost was not measured.

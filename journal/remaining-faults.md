@@ -14,7 +14,6 @@ replayed 14 checker seeds; the other verdicts rest on the tests' source and the 
 | Fault | Why it may not stay | Smallest remedy |
 | --- | --- | --- |
 | Typing or undo at one paragraph's start fuses words, in 9 of 50 random runs (added in `36a11d17`) | Listed, but in plain use, and no test shows that the sides are whole. | That test, or a fix. |
-| `undoRemovesNoExponentFromAConcurrentVersionOfFormatTwo` | The versions are "5 Pa" and "206 Pa", so 20⁶ cannot be recovered in the conflict. The history has the mark, and no redesign was built. | Read that side's marks from the history, as for an archived side. The merge itself need not change. |
 | "Overlapping splits, joins … with no conflict", 1 of 8,000 | The entry describes silent faults, but the tree seeds that were replayed all list a conflict. | Name a seed that is still silent and fix it, or rewrite the entry. |
 
 [`hot_paragraph`](intention-runs-sides.md) has five doubled tokens in 100,000 histories. Two are traced to listed sides; the seeds of the other three are unknown.

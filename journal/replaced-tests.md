@@ -103,3 +103,13 @@ The two commits' exports of the `publisher` fixture differ in three lines. Each 
 
 `identifyUnknownText` does not apply under the legacy rules, by which a stored release is replayed.
 `releasesKeepTheirBytesOnTheIssuerAndOnAJoiner` passes: each stored release in its fixtures has the SHA-256 that was recorded with it.
+
+## After `e3e3afe8`
+
+Read by a model that wrote none of these changes.
+
+| Test | Verdict |
+| --- | --- |
+| `TableRules`, `TableWorkload` | The slot rule exempts only what a resize removed. The new check of the extent makes the workload stricter. |
+| `FormatTwoEditsTest` | It reads the sides as the card and a choice do. The plain listing still lacks the exponent, which the known issues say. |
+| `two-typists.spec.ts` (`e2d292e6`) | Not read. |

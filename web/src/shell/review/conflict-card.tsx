@@ -58,7 +58,9 @@ function explainDeletion({ members }: ConflictGroup, deleted: NodeLocation): Exp
 /** Reads from the history the text that the listed sides lack. */
 async function loadSides({ api }: Workspace, conflict: Conflict): Promise<ConflictSides> {
   return conflict.kind === "concurrent_text" &&
-    conflict.sides.some(({ value }) => value?.includes(UNKNOWN_TEXT) || /\d[-+−]?\d/.test(value ?? ""))
+    conflict.sides.some(
+      ({ value }) => value?.includes(UNKNOWN_TEXT) || /\d[-+−]?\d/.test(value ?? ""),
+    )
     ? api.requestJson<ConflictSides>("GET", `/conflicts/${conflict.id}/sides`)
     : { sides: conflict.sides, incompleteSides: [] };
 }
