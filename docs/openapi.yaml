@@ -702,6 +702,75 @@ paths:
           description: Success
           content: { application/json: { schema: { $ref: "#/components/schemas/CommentReceipt" } } }
         default: { $ref: "#/components/responses/Error" }
+  /api/v1/approval-statuses:
+    post:
+      operationId: listApprovalStatuses
+      summary: The status of each of `nodes` that is a visible section
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/StatusRequest" } } }
+      responses:
+        "200":
+          description: Success
+          content: { application/json: { schema: { $ref: "#/components/schemas/ApprovalStatuses" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/approval-requests:
+    get:
+      operationId: listApprovalRequests
+      summary: The sections with an open request, the longest waiting first
+      parameters:
+        - { name: mine, in: query, description: Selects those that the signed-in person may approve, schema: { type: boolean } }
+        - { $ref: "#/components/parameters/Limit" }
+        - { $ref: "#/components/parameters/Cursor" }
+      responses:
+        "200":
+          description: Success
+          content: { application/json: { schema: { $ref: "#/components/schemas/ApprovalQueue" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/nodes/{id}/approval:
+    get:
+      operationId: getApproval
+      summary: The status of the section that holds a node, and its changes since approval
+      parameters:
+        - { $ref: "#/components/parameters/Id" }
+        - { name: subsections, in: query, description: Includes all subsections in `hash` and `unapproved`, schema: { type: boolean } }
+      responses:
+        "200":
+          description: Success
+          content: { application/json: { schema: { $ref: "#/components/schemas/SectionReview" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/nodes/{id}/approval-requests:
+    post:
+      operationId: requestApproval
+      summary: Ask for the approval of the section that holds a node
+      parameters:
+        - { $ref: "#/components/parameters/Id" }
+        - { $ref: "#/components/parameters/IdempotencyKey" }
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/ApprovalRequest" } } }
+      responses:
+        "200":
+          description: Success
+          content: { application/json: { schema: { $ref: "#/components/schemas/CommentReceipt" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/nodes/{id}/decisions:
+    post:
+      operationId: recordDecision
+      summary: Approve or reject the section that holds a node, or withdraw its approval
+      description: >-
+        Another `hash` than the present one is 409 `stale_revision`. Each 64 sections are one edit, so after a failure a repetition decides the rest.
+      parameters:
+        - { $ref: "#/components/parameters/Id" }
+        - { $ref: "#/components/parameters/IdempotencyKey" }
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/DecisionRequest" } } }
+      responses:
+        "200":
+          description: Success
+          content: { application/json: { schema: { $ref: "#/components/schemas/CommentReceipt" } } }
+        default: { $ref: "#/components/responses/Error" }
   /api/v1/people:
     get:
       operationId: listPeople
@@ -1883,14 +1952,15 @@ components:
         reachable: { type: boolean, description: "It has just answered. If not, `holds` false means that it may or may not hold the edit" }
         fetching: { type: boolean, description: It still lacked some history or pictures }
         copyCount: { type: integer, description: "The known plain copies of its directory. `holds` is true only if all have confirmed; otherwise `reachable` describes one that has not" }
-    Roles: { type: array, items: { enum: [reader, author, publisher] } }
+    Roles: { type: array, items: { enum: [reader, author, approver, publisher] } }
+    Scope: { type: array, items: { type: string }, description: The roots of the subtrees that an approver may approve; empty for the whole manual }
     Signer:
       description: An administrator key, or else the passphrase of the signed-in publisher.
       type: object
       properties: { adminKey: { type: string }, passphrase: { type: string } }
     GrantRequest:
       allOf: [{ $ref: "#/components/schemas/Signer" }]
-      properties: { name: { type: string, maxLength: 80 }, roles: { $ref: "#/components/schemas/Roles" } }
+      properties: { name: { type: string, maxLength: 80 }, roles: { $ref: "#/components/schemas/Roles" }, scope: { $ref: "#/components/schemas/Scope" } }
     SignedReply:
       description: "`code` and `adminKey` are secret, and are not stored."
       type: object
@@ -1919,7 +1989,7 @@ components:
     Person:
       type: object
       required: [id, name, roles]
-      properties: { id: { type: string }, name: { type: string }, roles: { $ref: "#/components/schemas/Roles" } }
+      properties: { id: { type: string }, name: { type: string }, roles: { $ref: "#/components/schemas/Roles" }, scope: { $ref: "#/components/schemas/Scope" } }
     ListedPerson:
       allOf: [{ $ref: "#/components/schemas/Person" }]
       required: [hasConcurrentGrants, hasDisputedGrant, isEnrolledHere, credentials]
@@ -1988,6 +2058,83 @@ components:
       required: [items, totalCount, next]
       properties:
         items: { type: array, items: { $ref: "#/components/schemas/CommentThread" } }
+        totalCount: { type: integer }
+        next: { type: [string, "null"] }
+    StatusRequest:
+      type: object
+      required: [nodes]
+      properties: { nodes: { type: array, items: { type: string } } }
+    ApprovalRequest:
+      type: object
+      properties: { text: { type: string, maxLength: 10000 } }
+    Verdict: { enum: [approved, rejected, withdrawn] }
+    DecisionRequest:
+      type: object
+      required: [verdict, passphrase]
+      properties:
+        verdict: { $ref: "#/components/schemas/Verdict" }
+        hash: { type: string, description: "That of `getApproval` with the same `subsections`. A withdrawal needs none." }
+        reason: { type: string, maxLength: 10000, description: Optional only for an approval }
+        subsections: { type: boolean }
+        passphrase: { type: string }
+    Decision:
+      type: object
+      required: [verdict, author, timeMillis, reason, isSelfApproval, isInEffect]
+      properties:
+        verdict: { $ref: "#/components/schemas/Verdict" }
+        author: { type: string }
+        timeMillis: { type: integer, format: int64 }
+        reason: { type: string }
+        isSelfApproval: { type: boolean }
+        isInEffect: { type: boolean, description: "False if it was concurrent with its signer's demotion or cancellation, or the section has left their scope" }
+    ApprovalStatus:
+      type: object
+      required: [node, status]
+      properties:
+        node: { type: string }
+        status: { enum: [draft, approved, changed, unchecked] }
+        approval: { $ref: "#/components/schemas/Decision" }
+    ApprovalStatuses:
+      type: object
+      required: [items]
+      properties: { items: { type: array, items: { $ref: "#/components/schemas/ApprovalStatus" } } }
+    ContentLine:
+      type: object
+      required: [node, text, markup]
+      properties: { node: { type: string }, text: { type: string }, markup: { type: string } }
+    LineChange:
+      type: object
+      required: [authors]
+      description: Two equal lines mean that the order has changed.
+      properties: { before: { $ref: "#/components/schemas/ContentLine" }, after: { $ref: "#/components/schemas/ContentLine" }, authors: { type: array, items: { type: string } } }
+    UnapprovedSection:
+      type: object
+      required: [section, obstacle, hasBaseline, changes]
+      properties:
+        section: { $ref: "#/components/schemas/Summary" }
+        obstacle: { type: [string, "null"], description: Why it cannot be approved }
+        hasBaseline: { type: boolean, description: "If false, `changes` has all its lines" }
+        changes: { type: array, items: { $ref: "#/components/schemas/LineChange" } }
+    SectionReview:
+      allOf: [{ $ref: "#/components/schemas/ApprovalStatus" }]
+      type: object
+      required: [hash, mayDecide, requests, decisions, unapprovedCount, unapproved]
+      properties:
+        hash: { type: string }
+        mayDecide: { type: boolean }
+        requests: { type: array, items: { $ref: "#/components/schemas/Message" } }
+        decisions: { type: array, items: { $ref: "#/components/schemas/Decision" }, description: Those that none supersedes }
+        unapprovedCount: { type: integer }
+        unapproved: { type: array, items: { $ref: "#/components/schemas/UnapprovedSection" }, description: "The first ones, up to about 2,000 changes" }
+    QueuedSection:
+      type: object
+      required: [location, requests]
+      properties: { location: { $ref: "#/components/schemas/Location" }, requests: { type: array, items: { $ref: "#/components/schemas/Message" } } }
+    ApprovalQueue:
+      type: object
+      required: [items, totalCount, next]
+      properties:
+        items: { type: array, items: { $ref: "#/components/schemas/QueuedSection" } }
         totalCount: { type: integer }
         next: { type: [string, "null"] }
     RevocationRequest:

@@ -79,6 +79,7 @@ the [docs](../README.md) describe the present product. Notes on single faults ar
 - [Discovery by multicast DNS](links-discovery.md)
 - [The TLS provider, key type, selector and allocator for peer links](links-tls-provider.md)
 - [People, roles and sign-in](people.md)
+- [Comments, approvals and signed releases](approvals.md)
 - [Catch-up on slow and shared links](replication-catch-up.md)
 - [How edits travel between peers](replication-dissemination.md)
 - [Noticing a heal](replication-overlay.md)

@@ -3,7 +3,7 @@
 ## Problem
 
 Anyone could type a colleague's name, change a torque and issue a release. There is no server to ask, and two people share a computer.
-[People and roles](../docs/people.md) describes the result. Approvers, comments and signed releases are not built.
+[People and roles](../docs/people.md) describes the result. [Approvals](approvals.md) build on it.
 
 ## Decisions
 

@@ -1,5 +1,5 @@
 /** The replies about comments, approvals and the checks before a release. */
-import type { NodeLocation } from "./types";
+import type { NodeId, NodeLocation, NodeSummary } from "./types";
 
 export interface Message {
   id: string;
@@ -25,4 +25,55 @@ export interface Listing<Item> {
   items: Item[];
   totalCount: number;
   next: string | null;
+}
+
+export type Verdict = "approved" | "rejected" | "withdrawn";
+
+export interface Decision {
+  verdict: Verdict;
+  author: string;
+  timeMillis: number;
+  reason: string;
+  isSelfApproval: boolean;
+  isInEffect: boolean;
+}
+
+export interface ApprovalStatus {
+  node: NodeId;
+  status: "draft" | "approved" | "changed" | "unchecked";
+  approval?: Decision;
+}
+
+export interface ContentLine {
+  node: NodeId;
+  text: string;
+  markup: string;
+}
+
+export interface LineChange {
+  before?: ContentLine;
+  after?: ContentLine;
+  authors: string[];
+}
+
+export interface UnapprovedSection {
+  section: NodeSummary;
+  obstacle: string | null;
+  /** If false, `changes` has all its lines. */
+  hasBaseline: boolean;
+  changes: LineChange[];
+}
+
+export interface SectionReview extends ApprovalStatus {
+  hash: string;
+  mayDecide: boolean;
+  requests: Message[];
+  decisions: Decision[];
+  unapprovedCount: number;
+  unapproved: UnapprovedSection[];
+}
+
+export interface QueuedSection {
+  location: NodeLocation;
+  requests: Message[];
 }

@@ -1,12 +1,14 @@
 /** The replies of /people and /sign-in. */
 
-export const ROLES = ["reader", "author", "publisher"] as const;
+export const ROLES = ["reader", "author", "approver", "publisher"] as const;
 export type Role = (typeof ROLES)[number];
 
 export interface Person {
   id: string;
   name: string;
   roles: Role[];
+  /** The roots of the subtrees that an approver may approve; empty for the whole manual. */
+  scope: string[];
 }
 
 export interface SignInState {

@@ -1,6 +1,7 @@
 import { useSignalEffect } from "@preact/signals";
 import { useLayoutEffect, useRef } from "preact/hooks";
 import logoUrl from "../styles/logo.svg";
+import { ApprovalButton } from "./control/approvals";
 import { CommentButton } from "./control/comments";
 import { Dialogs, Notices } from "./dialogs";
 import { Guide } from "./guide";
@@ -95,6 +96,7 @@ function LocationBar({ workspace }: { workspace: Workspace }) {
         <span aria-current="page">{formatTitle(section)}</span>
       </nav>
       <AvatarGroup names={neighbors.map(({ name }) => name)} limit={5} />
+      <ApprovalButton workspace={workspace} section={section.id} />
       <CommentButton workspace={workspace} section={section.id} />
       <IconButton
         icon="printer"

@@ -23,6 +23,7 @@ const GENERAL_SHORTCUTS = [
   ["Find and replace", "Alt+7"],
   ["Releases", "Alt+8"],
   ["Comments", "Alt+9"],
+  ["Approval", "Alt+0"],
   ["This help", "Ctrl+/"],
 ];
 

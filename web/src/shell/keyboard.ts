@@ -33,7 +33,7 @@ function focusNextArea(workspace: Workspace, direction: 1 | -1): void {
 export function handleGlobalKey(workspace: Workspace, event: KeyboardEvent): void {
   if (workspace.feedback.dialogs.value.length > 0) return;
   const shortcut = formatShortcut(event);
-  const panel = PANELS.find((_, index) => shortcut === `Alt+${index + 1}`);
+  const panel = PANELS.find((_, index) => shortcut === `Alt+${(index + 1) % 10}`);
   const isInReview = (event.target as Element).matches("#review-panel, #review-panel :not(input)");
   const direction = isInReview ? UNDO_DIRECTIONS.get(shortcut) : undefined;
   if (panel && !workspace.viewer.view.value) workspace.togglePanel(panel.name);

@@ -1,5 +1,6 @@
 import { untracked, useSignalEffect } from "@preact/signals";
 import { useLayoutEffect, useRef } from "preact/hooks";
+import { ApprovalPanel } from "./control/approvals";
 import { CommentList } from "./control/comments";
 import { preferences } from "./state/preferences";
 import { ReleaseList } from "./publish/releases";
@@ -59,6 +60,7 @@ const TOP_BAR_PANELS = [
 export const PANELS = [
   ...TOP_BAR_PANELS,
   { name: "comments", title: "Comments", Content: CommentList },
+  { name: "approvals", title: "Approval", Content: ApprovalPanel },
 ] as const;
 
 export function PanelButtons({ workspace }: { workspace: Workspace }) {

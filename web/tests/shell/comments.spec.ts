@@ -1,5 +1,5 @@
 import { expect, test } from "../support/fixtures";
-import { commentOnLastWords } from "../support/control";
+import { commentOnWord } from "../support/control";
 import { SMALL_MANUAL } from "../support/shell";
 
 test("a proposal is answered and applied on another peer", async ({ startPeers, openEditor }) => {
@@ -7,7 +7,7 @@ test("a proposal is answered and applied on another peer", async ({ startPeers, 
   const node = await first.findNodeId("Torque to 50 Nm.");
   const [ada, ben] = [await openEditor(first, "Ada", node), await openEditor(second, "Ben", node)];
 
-  await commentOnLastWords(ada, "50 Nm.", "<b>Too low</b>, @Ben", "55 Nm.");
+  await commentOnWord(ada, "50", "<b>Too low</b>, @Ben", "55");
 
   const button = ben.getByRole("button", { name: "Comments" });
   await expect(button).toHaveText("1");

@@ -1,28 +1,10 @@
 import { readFile } from "node:fs/promises";
 import type { Page } from "@playwright/test";
+import { enrolPerson, PASSPHRASE, postAsAdministrator } from "../support/control";
 import { expect, test, waitUntilSaved } from "../support/fixtures";
-import type { TestPeer } from "../support/peer";
 import { SMALL_MANUAL } from "../support/shell";
 
-const PASSPHRASE = "correct horse";
 const TEXT = "Grease the wires.";
-
-async function postAsAdministrator(peer: TestPeer, path: string, fields: object) {
-  const body = { ...fields, adminKey: await readFile(peer.adminKeyFile, "utf8") };
-  return peer.api.requestJson<{ person: string; code: string }>("POST", path, { body });
-}
-
-async function enrolPerson(page: Page, code: string) {
-  await page.getByRole("button", { name: "Sign in" }).click();
-  const codeButton = page.getByRole("button", { name: "Use your code" });
-  await expect(codeButton.or(page.getByLabel("Enrolment code"))).toBeVisible();
-  if (await codeButton.isVisible()) await codeButton.click();
-  await page.getByLabel("Enrolment code").fill(code);
-  await page.getByLabel("New passphrase").fill(PASSPHRASE);
-  await page.getByLabel("Repeat the passphrase").fill(PASSPHRASE);
-  await page.keyboard.press("Enter");
-  await expect(page.getByRole("dialog")).toBeHidden();
-}
 
 async function appendText(page: Page, text: string) {
   await page.locator("[data-text]").click();

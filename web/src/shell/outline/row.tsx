@@ -1,4 +1,6 @@
+import type { ApprovalStatus } from "../../api/control-types";
 import type { OutlineRow } from "../../api/types";
+import { ApprovalBadge } from "../widgets/approval-badge";
 import { AvatarGroup } from "../widgets/avatar";
 import { Icon, type IconName } from "../widgets/icon";
 import { describeType } from "../state/wording";
@@ -22,6 +24,7 @@ interface RowProps {
   editor: OutlineEditor;
   row: OutlineRow;
   index: number;
+  approval: ApprovalStatus | undefined;
   names: readonly string[];
   dropPosition: DropPosition | undefined;
 }
@@ -33,7 +36,7 @@ export function getRowStyle(index: number, depth: number): Record<string, string
   };
 }
 
-export function Row({ editor, row, index, names, dropPosition }: RowProps) {
+export function Row({ editor, row, index, approval, names, dropPosition }: RowProps) {
   const { model } = editor;
   const { navigation } = model.workspace;
   const isExpandable = row.childCount > 0 && row.depth > 0;
@@ -93,6 +96,7 @@ export function Row({ editor, row, index, names, dropPosition }: RowProps) {
           conflict
         </span>
       )}
+      {approval && <ApprovalBadge item={approval} isShort />}
       <AvatarGroup names={names} limit={2} />
     </div>
   );

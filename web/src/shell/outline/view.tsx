@@ -14,6 +14,7 @@ import {
 import { OutlineEditor } from "./editor";
 import { handleShortcut } from "./keyboard";
 import { OutlineModel, ROW_HEIGHT } from "./model";
+import { useApprovalStatuses } from "../widgets/approval-badge";
 import { Row } from "./row";
 import { TitleInput } from "./title-field";
 import { insertUnsavedRows, UnsavedRow } from "./unsaved-rows";
@@ -85,6 +86,15 @@ export function Outline({ workspace }: { workspace: Workspace }) {
   const namesByRow = groupNamesByRow(model);
   const firstIndex = top / ROW_HEIGHT - OVERSCAN_ROW_COUNT;
   const lastIndex = (top + height) / ROW_HEIGHT + OVERSCAN_ROW_COUNT;
+  const approvals = useApprovalStatuses(
+    workspace,
+    rows
+      .filter(
+        ({ isSection }, offset) =>
+          isSection && start + offset >= firstIndex && start + offset <= lastIndex,
+      )
+      .map(({ id }) => id),
+  );
   return (
     <nav class="outline" aria-label="Outline">
       <header class="pane-header">
@@ -129,6 +139,7 @@ export function Outline({ workspace }: { workspace: Workspace }) {
                   editor={editor}
                   row={row}
                   index={index}
+                  approval={approvals.get(row.id)}
                   names={namesByRow.get(row.id) ?? []}
                   dropPosition={destination?.node === row.id ? destination.position : undefined}
                 />

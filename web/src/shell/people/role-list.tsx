@@ -134,6 +134,7 @@ export function RoleList({ workspace }: { workspace: Workspace }) {
             needsAdministrator={false}
             grant={{
               name: "",
+              scope: [],
               roles:
                 value.items.length === 0 ? ["reader", "author", "publisher"] : ["reader", "author"],
             }}

@@ -1,12 +1,15 @@
 import type { ComponentChildren } from "preact";
 import { useState } from "preact/hooks";
 import { ROLES, type Person, type Role } from "../../api/people-types";
+import { useQuery } from "../state/use-query";
+import { formatTitle } from "../state/wording";
 import type { Workspace } from "../state/workspace";
 import { RequestForm, SecretField } from "./request-form";
 
 const ROLE_DESCRIPTIONS: Record<Role, string> = {
   reader: "Reader: comments",
   author: "Author: edits",
+  approver: "Approver: approves and rejects sections",
   publisher: "Publisher: releases, and manages people",
 };
 
@@ -28,6 +31,44 @@ export function openSigningDialog(workspace: Workspace, signing: Signing): void 
   });
 }
 
+/** Offers the granted subtrees, and the open section with those around it. None means the manual. */
+function ScopeChoice(props: {
+  workspace: Workspace;
+  scope: string[];
+  onChange: (scope: string[]) => void;
+}) {
+  const { workspace, scope, onChange } = props;
+  const section = workspace.navigation.section.value;
+  const path = section ? [...section.ancestors, section].slice(1).map(({ id }) => id) : [];
+  const [offered] = useState([...new Set([...scope, ...path])]);
+  const { value = [] } = useQuery(workspace, () => workspace.api.getLocations(offered), [], false);
+  return (
+    <>
+      <p>
+        {scope.length === 0
+          ? "Approves in the whole manual."
+          : "Approves only in the ticked sections."}{" "}
+        To offer another section here, open it first.
+      </p>
+      {value.map(
+        (node) =>
+          node && (
+            <label key={node.id} class="role-choice">
+              <input
+                type="checkbox"
+                checked={scope.includes(node.id)}
+                onChange={({ currentTarget: { checked } }) =>
+                  onChange(checked ? [...scope, node.id] : scope.filter((id) => id !== node.id))
+                }
+              />
+              Only in {formatTitle(node)}
+            </label>
+          ),
+      )}
+    </>
+  );
+}
+
 function SigningForm(props: {
   workspace: Workspace;
   signing: Signing;
@@ -35,6 +76,7 @@ function SigningForm(props: {
 }): ComponentChildren {
   const { workspace, signing, onDone } = props;
   const [roles, setRoles] = useState(signing.grant?.roles ?? []);
+  const [scope, setScope] = useState(signing.grant?.scope ?? []);
   const [secret, setSecret] = useState<string>();
   if (secret) {
     return (
@@ -74,7 +116,7 @@ function SigningForm(props: {
       onSubmit={async (getField) => {
         const body = {
           [secretName]: getField(secretName),
-          ...(signing.grant && { name: getField("name"), roles }),
+          ...(signing.grant && { name: getField("name"), roles, scope }),
         };
         type Reply = { code?: string; adminKey?: string };
         const reply = await workspace.api.requestJson<Reply>("POST", signing.path, { body });
@@ -109,6 +151,9 @@ function SigningForm(props: {
               {ROLE_DESCRIPTIONS[role]}
             </label>
           ))}
+          {roles.includes("approver") && (
+            <ScopeChoice workspace={workspace} scope={scope} onChange={setScope} />
+          )}
         </>
       )}
       <SecretField

@@ -38,7 +38,8 @@ export type PanelName =
   | "history"
   | "people"
   | "releases"
-  | "comments";
+  | "comments"
+  | "approvals";
 
 /** The state of one tab, which the components render, and the host of its page. */
 export class Workspace {

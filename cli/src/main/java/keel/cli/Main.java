@@ -51,6 +51,7 @@ public final class Main {
           ReviewCommands.Undo.class,
           ReviewCommands.Replace.class,
           CommentsCommand.class,
+          ApprovalsCommand.class,
           VerifyCommand.class,
           RejoinCommand.class,
           BackupCommands.Backup.class,

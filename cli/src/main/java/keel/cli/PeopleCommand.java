@@ -21,7 +21,9 @@ import picocli.CommandLine.Parameters;
     footer =
         "%nExample:%n  keel people add --data ~/keel --admin-key admin.key --roles author,publisher \"Ada Berg\" > ada.code")
 final class PeopleCommand {
-  private static final String ROLES = "reader, author or publisher, separated by commas";
+  private static final String ROLES = "reader, author, approver or publisher, separated by commas";
+  private static final String SCOPE =
+      "The ids of the subtrees that an approver may approve, separated by commas; or all.";
 
   /** The peer, and who signs: an administrator key, or else the publisher of KEEL_TOKEN. */
   static final class SignerOptions {
@@ -62,6 +64,9 @@ final class PeopleCommand {
       for (int index = 0; reply.hasValue(person + "/roles/" + index); index++) {
         roles.add(reply.getText(person + "/roles/" + index));
       }
+      for (int index = 0; reply.hasValue(person + "/scope/" + index); index++) {
+        roles.add("approves in " + reply.getText(person + "/scope/" + index));
+      }
       output.writeLine(
           "%s  %s: %s%s%s"
               .formatted(
@@ -92,10 +97,11 @@ final class PeopleCommand {
       @Mixin SignerOptions signer,
       @Option(names = "--roles", required = true, paramLabel = "ROLES", description = ROLES + ".")
           String roles,
+      @Option(names = "--scope", paramLabel = "NODES", description = SCOPE) @Nullable String scope,
       @Parameters(paramLabel = "NAME", description = "The name that edits will show.") String name)
       throws IOException {
     new StandardOutput()
-        .writeLine(signer.postSigned("/people", encodeGrant(name, roles)).getText("/code"));
+        .writeLine(signer.postSigned("/people", encodeGrant(name, roles, scope)).getText("/code"));
   }
 
   @Command(
@@ -108,15 +114,17 @@ final class PeopleCommand {
       @Mixin SignerOptions signer,
       @Option(names = "--roles", paramLabel = "ROLES", description = ROLES + "; or none.")
           @Nullable String roles,
+      @Option(names = "--scope", paramLabel = "NODES", description = SCOPE) @Nullable String scope,
       @Option(names = "--name", paramLabel = "NAME", description = "The new name.")
           @Nullable String name,
       @Parameters(paramLabel = "PERSON", description = "A name or id.") String person)
       throws IOException {
-    if (name == null && roles == null) {
-      throw new IOException("expected --roles or --name");
+    if (name == null && roles == null && scope == null) {
+      throw new IOException("expected --roles, --scope or --name");
     }
     JsonValues reply =
-        signer.postSigned(signer.findPersonPath(person) + "/grants", encodeGrant(name, roles));
+        signer.postSigned(
+            signer.findPersonPath(person) + "/grants", encodeGrant(name, roles, scope));
     if (reply.hasValue("/code")) {
       new StandardOutput().writeLine(reply.getText("/code"));
     }
@@ -153,8 +161,14 @@ final class PeopleCommand {
     new StandardOutput().writeLine(signer.postSigned("/admin-keys", _ -> {}).getText("/adminKey"));
   }
 
-  private static JsonFields encodeGrant(@Nullable String name, @Nullable String roles) {
+  private static JsonFields encodeGrant(
+      @Nullable String name, @Nullable String roles, @Nullable String scope) {
     return json -> {
+      if (scope != null) {
+        String[] ids = scope.equals("all") ? new String[0] : scope.split("\\s*,\\s*", -1);
+        json.writeFieldName("scope");
+        json.writeArray(ids, 0, ids.length);
+      }
       if (name != null) {
         json.writeStringField("name", name);
       }

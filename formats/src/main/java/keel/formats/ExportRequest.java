@@ -1,5 +1,6 @@
 package keel.formats;
 
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import keel.core.Conflict;
 import keel.core.DocumentView;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param node the root of the subtree; null for the whole manual
  * @param caption names the release or date in XML and HTML; may be empty
  * @param changeBars only HTML has them
+ * @param statusFormatter words the approval status of a section, or returns ""; only HTML uses it
  * @param sideReader completes the sides of a conflict; only JSON Lines uses it
  */
 public record ExportRequest(
@@ -24,14 +26,15 @@ public record ExportRequest(
     @Nullable Id node,
     String caption,
     ChangeBars changeBars,
+    Function<Id, String> statusFormatter,
     UnaryOperator<Conflict> sideReader) {
 
   public ExportRequest(ExportFormat format, ExportScope scope, @Nullable Id node) {
-    this(format, scope, node, "", ChangeBars.NONE, UnaryOperator.identity());
+    this(format, scope, node, "", ChangeBars.NONE, _ -> "", UnaryOperator.identity());
   }
 
   public ExportRequest withSideReader(UnaryOperator<Conflict> reader) {
-    return new ExportRequest(format, scope, node, caption, changeBars, reader);
+    return new ExportRequest(format, scope, node, caption, changeBars, statusFormatter, reader);
   }
 
   /**

@@ -88,7 +88,10 @@ public final class Formats {
           XmlExporter.writeArchive(createIndex(document, root, request, blobs), blobs, output);
       case HTML ->
           new HtmlExporter(
-                  createIndex(document, root, request, blobs), request.changeBars(), output)
+                  createIndex(document, root, request, blobs),
+                  request.changeBars(),
+                  request.statusFormatter(),
+                  output)
               .writePage(blobs);
     }
     output.flush();

@@ -39,7 +39,8 @@ public final class ShownContentHash {
     return HexFormat.fromHexDigitsToLong(Formats.hashManual(document), 0, 16) ^ grids.getValue();
   }
 
-  private static String formatLayout(Grid grid) {
+  /** Returns the columns, rows and spans of {@code grid} as a text. */
+  public static String formatLayout(Grid grid) {
     StringBuilder layout = new StringBuilder();
     grid.columns().forEach(column -> layout.append(column.id()).append(' '));
     for (Grid.Row row : grid.rows()) {

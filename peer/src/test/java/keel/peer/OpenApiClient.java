@@ -27,6 +27,9 @@ import java.util.TreeSet;
 final class OpenApiClient {
   private static final String JSON = "application/json";
 
+  /** A person's token for the further requests, or null. */
+  String token;
+
   private final PeerFixture peer;
   private final JsonNode document;
   private final Set<String> unusedRoutes = new TreeSet<>();
@@ -77,6 +80,9 @@ final class OpenApiClient {
     HttpResponse<String> response =
         PeerFixture.CLIENT.send(
             peer.createRequest("")
+                .setHeader(
+                    "Authorization",
+                    "Bearer " + (token == null ? peer.peer.getEndpoint().token() : token))
                 .uri(URI.create("http://" + peer.peer.getEndpoint().http() + target))
                 .method(parts[0], BodyPublishers.ofString(json))
                 .build(),

@@ -80,6 +80,7 @@ class OpenApiTest {
       callCommentRoutes(client);
       revokeOtherDevice(client, key);
       callPeopleRoutes(client, first, key);
+      callApprovalRoutes(client, key);
       assertThat(client.listUnusedRoutes()).isEmpty();
     }
   }
@@ -308,5 +309,32 @@ class OpenApiTest {
     assertThat(
             client.callApi("GET /comments?status=all&mine=true&reader=Ben", "", null).get("items"))
         .hasSize(1);
+  }
+
+  private static void callApprovalRoutes(OpenApiClient client, AdminKey key) throws Exception {
+    String grant = "{'name':'Cy','roles':['author','approver','publisher'],'scope':['root'],'adminKey':'" + key.encode() + "'}";
+    JsonNode code = client.callApi("POST /people", "", grant).get("code");
+    String signer = "{'passphrase':'12345678'";
+    client.token =
+        client
+            .callApi("POST /enrolments", "", signer + ",'code':" + code + "}")
+            .get("token")
+            .asText();
+    String section =
+        submitEdit(
+                client, "{'op':'insert','parent':'root','node':{'type':'section','label':'Seals'}}")
+            .at("/created/0")
+            .asText();
+    client.callApi("POST /nodes/{id}/approval-requests", section, "{'text':'New'}");
+    assertThat(client.callApi("GET /approval-requests?mine=true", "", null).get("items"))
+        .hasSize(1);
+    JsonNode hash = client.callApi("GET /nodes/{id}/approval", section, null).get("hash");
+    client.callApi(
+        "POST /nodes/{id}/decisions",
+        section,
+        signer + ",'verdict':'approved','hash':" + hash + "}");
+    submitEdit(client, "{'op':'relabel','node':'" + section + "','label':'Gaskets'}");
+    client.callApi("GET /nodes/{id}/approval?subsections=true", section, null);
+    client.callApi("POST /approval-statuses", "", "{'nodes':['root','" + section + "']}");
   }
 }

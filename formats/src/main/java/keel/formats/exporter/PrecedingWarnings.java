@@ -20,7 +20,7 @@ import keel.formats.presentation.Presenter;
 import keel.formats.presentation.Role;
 
 /** Finds the warnings outside a subtree that apply to it. */
-final class PrecedingWarnings {
+public final class PrecedingWarnings {
   /**
    * Bounds the search. A node that is reused under more sets of conditions counts as unconditional.
    */
@@ -108,9 +108,7 @@ final class PrecedingWarnings {
           || !visited.add(outerConditions)) {
         continue;
       }
-      if (role == Role.WARNING
-          || role == Role.CAUTION
-          || (role == Role.NOTE && isImportant(node))) {
+      if (isWarning(node, role)) {
         addWarning(node.id(), next.presenter, outerConditions);
         continue;
       }
@@ -129,6 +127,11 @@ final class PrecedingWarnings {
         pending.push(new PendingNode(reused.id(), reusePresenter, conditions));
       }
     }
+  }
+
+  /** Returns whether {@code node}, which has {@code role}, applies to what follows it. */
+  public static boolean isWarning(NodeView node, Role role) {
+    return role == Role.WARNING || role == Role.CAUTION || (role == Role.NOTE && isImportant(node));
   }
 
   private static boolean isImportant(NodeView note) {

@@ -53,6 +53,11 @@ public final class BodyRenderer {
       return List.of();
     }
 
+    /** Returns the approval status of {@code section}, or "". */
+    default String formatStatus(NodeView section) {
+      return "";
+    }
+
     default ChangeBars getChangeBars() {
       return ChangeBars.NONE;
     }
@@ -261,6 +266,9 @@ public final class BodyRenderer {
       texts.renderText(presentation.title());
       output.endElement();
       texts.renderFootnotes(presentation.title());
+    }
+    if (level > 0 && presentation.role() == Role.SECTION && context.reuseDepth == 0) {
+      texts.writeElement("p", "version approval", page.formatStatus(node));
     }
     for (Presentation.Notice notice : presentation.notices()) {
       texts.writeElement("p", Json.getPublicName(notice.role()), notice.text());

@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import keel.core.Id;
@@ -37,8 +38,12 @@ public final class HtmlExporter {
   private final NodeView root;
   private final TextOutput output;
 
-  public HtmlExporter(ManualIndex index, ChangeBars changeBars, OutputStream stream) {
-    page = new IndexedPage(index, changeBars);
+  public HtmlExporter(
+      ManualIndex index,
+      ChangeBars changeBars,
+      Function<Id, String> statusFormatter,
+      OutputStream stream) {
+    page = new IndexedPage(index, changeBars, statusFormatter);
     this.index = index;
     presenter = index.presenter;
     tree = presenter.tree;
@@ -57,6 +62,7 @@ public final class HtmlExporter {
   private void appendHead() {
     String title = formatHeading(root);
     String legend = page.getChangeBars().getLegend();
+    String status = page.formatStatus(tree.findSection(root));
     String language =
         index.ancestors.stream()
             .map(node -> node.attributes().getOrDefault("xml:lang", node.attributes().get("lang")))
@@ -90,10 +96,14 @@ public final class HtmlExporter {
                 language,
                 escapeCssString(
                     (index.caption.isEmpty() ? "" : index.caption + ". ")
+                        + (status.isEmpty() ? "" : status + ". ")
                         + "Version "
                         + index.getVersion()),
                 formatCaption(),
                 legend.isEmpty() ? "" : ". " + escapeText(legend)));
+    if (!status.isEmpty() && !tree.isSection(root)) {
+      output.buffer.append("<p class=\"version approval\">" + escapeText(status) + "</p>\n");
+    }
     appendAlert("Open conflicts", index.getConflictCount(), "review them before use");
     appendAlert(
         "Retained nodes",

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import keel.core.Id;
 import keel.core.NodeView;
 import keel.formats.comparison.ChangeBars;
@@ -23,11 +24,13 @@ class IndexedPage implements BodyRenderer.Page {
 
   private final ManualIndex index;
   private final ChangeBars changeBars;
+  private final Function<Id, String> statusFormatter;
   private final Presenter presenter;
   private final ManualTree tree;
   private final NodeView root;
 
-  IndexedPage(ManualIndex index, ChangeBars changeBars) {
+  IndexedPage(ManualIndex index, ChangeBars changeBars, Function<Id, String> statusFormatter) {
+    this.statusFormatter = statusFormatter;
     this.index = index;
     this.changeBars = changeBars;
     presenter = index.presenter;
@@ -55,6 +58,11 @@ class IndexedPage implements BodyRenderer.Page {
       XmlSyntax.appendEscaped(output.buffer.append("<p class=\"note\">"), notice.text(), true);
       output.buffer.append("</p>\n");
     }
+  }
+
+  @Override
+  public String formatStatus(NodeView section) {
+    return statusFormatter.apply(tree.findSection(section).id());
   }
 
   @Override

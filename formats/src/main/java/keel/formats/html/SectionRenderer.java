@@ -3,6 +3,7 @@ package keel.formats.html;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import keel.core.Id;
 import keel.core.NodeView;
@@ -42,9 +43,11 @@ public final class SectionRenderer {
   }
 
   /** Returns a style element and a body. */
-  public String renderSection(ChangeBars changeBars, BlobSource blobs) throws IOException {
+  public String renderSection(
+      ChangeBars changeBars, Function<Id, String> statusFormatter, BlobSource blobs)
+      throws IOException {
     IndexedPage page =
-        new IndexedPage(index, changeBars) {
+        new IndexedPage(index, changeBars, statusFormatter) {
           @Override
           public String findAnchor(NodeView node) {
             return Reserved.PREFIX + node.id();

@@ -51,6 +51,7 @@ public final class Presenter {
   public final ReferencePresenter references;
   private final TextPresenter texts;
   final EarlierImports earlierImports;
+  final boolean omitsNumbers;
 
   /** The instance that resolves each key in the key scope of its own element. */
   final Presenter base;
@@ -62,6 +63,12 @@ public final class Presenter {
 
   /** {@code index} is called only for an imported reference, and for each. */
   public Presenter(ManualTree tree, Supplier<TargetIndex> index) {
+    this(tree, index, /* omitsNumbers= */ false);
+  }
+
+  /** With {@code omitsNumbers}, no presentation changes when the manual is renumbered. */
+  public Presenter(ManualTree tree, Supplier<TargetIndex> index, boolean omitsNumbers) {
+    this.omitsNumbers = omitsNumbers;
     this.tree = tree;
     base = this;
     earlierImports = new EarlierImports(this, tree);
@@ -76,6 +83,7 @@ public final class Presenter {
 
   private Presenter(Presenter base, String reuseKeyScope, ReusedNumbers reusedNumbers) {
     this.base = base;
+    omitsNumbers = base.omitsNumbers;
     this.reusedNumbers = reusedNumbers;
     tree = base.tree;
     titles = base.titles;
@@ -149,7 +157,7 @@ public final class Presenter {
         selectStyle(node),
         selectHeading(
             reused != null && role.isAdmonition() ? findSeveritySource(node) : node, role),
-        numberNode(node).shown(),
+        omitsNumbers ? "" : numberNode(node).shown(),
         titles.findLabelNode(node).id(),
         hasChildren || role == Role.SECTION || reused != null
             ? presentTitle(node)

@@ -249,7 +249,10 @@ public final class ReferencePresenter {
     if (index < 0) {
       return "";
     }
-    int ordinal = index + 1 + (isFootnote ? sections.countFootnotesBefore(holder) : 0);
+    int ordinal =
+        index
+            + 1
+            + (isFootnote && !presenter.omitsNumbers ? sections.countFootnotesBefore(holder) : 0);
     String number = mark.attributes().getOrDefault("label", Integer.toString(ordinal));
     return isFootnote ? "[" + number + "]" : "(" + number + ")";
   }
@@ -443,7 +446,9 @@ public final class ReferencePresenter {
   private String describeNode(NodeView node) {
     Numeral number = presenter.numberNode(node);
     String name = number.name();
-    if (presenter.reusedNumbers != null
+    if (presenter.omitsNumbers) {
+      name = name.isEmpty() ? "" : "#";
+    } else if (presenter.reusedNumbers != null
         && Role.fromType(node.type()) == Role.ITEM
         && !number.isEmpty()) {
       name =

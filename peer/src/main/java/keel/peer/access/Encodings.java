@@ -13,6 +13,7 @@ import java.util.function.Function;
 import java.util.zip.CRC32C;
 import keel.core.ByteReader;
 import keel.core.ByteWriter;
+import keel.core.Id;
 import keel.core.MalformedDataException;
 import keel.peer.link.DeviceId;
 
@@ -47,6 +48,15 @@ public final class Encodings {
 
   public static UUID readUuid(ByteReader reader) {
     return new UUID(reader.readLong(), reader.readLong());
+  }
+
+  public static void writeId(ByteWriter writer, Id id) {
+    writer.writeLong(id.site());
+    writer.writeVarint(id.counter());
+  }
+
+  public static Id readId(ByteReader reader) {
+    return new Id(reader.readLong(), reader.readInt(Integer.MAX_VALUE));
   }
 
   public static void writeDevice(ByteWriter writer, DeviceId device) {

@@ -84,7 +84,7 @@ public final class Api {
     ReviewApi.addRoutes(router, context, queries, new DataDirectory(dataDirectory));
     ReleaseApi.addRoutes(router, context, queries);
     PeopleApi.addRoutes(router, context, new DataDirectory(dataDirectory));
-    ControlApi.addRoutes(router, context, queries);
+    ControlApi.addRoutes(router, context, queries, new DataDirectory(dataDirectory));
     EditorApi.addRoutes(router, context, queries);
     return router;
   }

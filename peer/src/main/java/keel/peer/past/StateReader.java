@@ -14,18 +14,23 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import keel.core.DocumentView;
+import keel.core.Id;
 import keel.core.MergeRules;
 import keel.core.Release;
 import keel.core.Version;
 import keel.core.document.DocumentSnapshot;
 import keel.formats.Formats;
 import keel.formats.json.JsonReader;
+import keel.peer.control.Approvals;
 import keel.peer.http.HttpException;
+import keel.peer.people.People;
+import keel.storage.directory.DataDirectory;
 import keel.storage.disk.Disk;
 import keel.storage.past.DatedVersion;
 import keel.storage.past.History;
 import keel.storage.past.PastState;
 import keel.storage.past.StateCache;
+import org.jspecify.annotations.Nullable;
 
 /** Opens the state that a selector names. Thread-safe; its methods block. */
 public abstract class StateReader {
@@ -37,7 +42,13 @@ public abstract class StateReader {
   final StateCache cache;
   private final Map<Long, DatedVersion> versionsByTime = new ConcurrentHashMap<>();
 
+  private final DataDirectory directory;
+
+  /** Has no statement. Its descendants share the results of their verifications. */
+  private volatile @Nullable People emptyPeople;
+
   StateReader(Path dataDirectory) {
+    directory = new DataDirectory(dataDirectory);
     cache =
         new StateCache(
             openCacheDisk(dataDirectory), new SplittableRandom(), new ReplayProcess(dataDirectory));
@@ -77,6 +88,24 @@ public abstract class StateReader {
       case StateSelector.Dated(OffsetDateTime time) ->
           time.toInstant().isAfter(Instant.now()) ? openPresent(history) : openDated(time, history);
     };
+  }
+
+  /** Words the status that each section has in {@code state}; "" if that has no people. */
+  public final Function<Id, String> createStatusFormatter(SelectedState state, History history) {
+    People people = readPeople(state.snapshot());
+    return people.hasGrants()
+        ? new Approvals(state.snapshot(), people, state.source() != null || history.isComplete())
+            ::formatStatus
+        : _ -> "";
+  }
+
+  private People readPeople(DocumentSnapshot snapshot) {
+    People empty = emptyPeople;
+    if (empty == null) {
+      empty = new People(directory.requireManifest().manualId());
+      emptyPeople = empty;
+    }
+    return empty.withStatements(snapshot.listStatements());
   }
 
   /** Returns whether this peer holds all that it needs to open {@code release}. */

@@ -1,19 +1,37 @@
 package keel.peer.people;
 
+import java.util.Collection;
+import java.util.Collections;
 import java.util.Set;
 import java.util.UUID;
+import keel.core.Id;
 
 /** What a {@link Statement} says. */
 public sealed interface Claim {
+  /** What only a person signs, and no administrator key. */
+  sealed interface Personal extends Claim {}
+
   /**
    * Sets the name and roles of a person. Without roles, the person cannot sign in.
    *
+   * @param scope the roots of the subtrees that an approver may approve; empty for the manual
    * @param retainedIds the person's statements that stay valid although {@code roles} would not
    *     authorize them
    */
   record Grant(
-      String personId, String name, Set<Role> roles, Set<UUID> replacedIds, Set<UUID> retainedIds)
-      implements Claim {}
+      String personId,
+      String name,
+      Set<Role> roles,
+      Set<Id> scope,
+      Set<UUID> replacedIds,
+      Set<UUID> retainedIds)
+      implements Claim {
+    /** {@code path} has a section and its ancestors. */
+    boolean mayApprove(Collection<Id> path) {
+      return roles.contains(Role.APPROVER)
+          && (scope.isEmpty() || !Collections.disjoint(path, scope));
+    }
+  }
 
   /**
    * Names a public key by its {@code fingerprint}.
@@ -35,4 +53,7 @@ public sealed interface Claim {
 
   /** Ends a credential. Of the statements that it has signed, {@code retainedIds} stay valid. */
   record Cancellation(UUID credentialId, Set<UUID> retainedIds) implements Claim {}
+
+  /** An approver's decisions, by the root of their hash tree. Each section stores its own leaf. */
+  record Decisions(String rootHash) implements Personal {}
 }

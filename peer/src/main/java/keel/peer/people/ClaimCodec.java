@@ -10,6 +10,7 @@ final class ClaimCodec {
   private static final int GRANT = 0;
   private static final int CREDENTIAL = 1;
   private static final int CANCELLATION = 2;
+  private static final int DECISIONS = 3;
 
   private ClaimCodec() {}
 
@@ -21,6 +22,7 @@ final class ClaimCodec {
         writer.writeString(grant.name());
         Encodings.writeSet(
             writer, grant.roles(), (output, role) -> output.writeVarint(role.ordinal()));
+        Encodings.writeSet(writer, grant.scope(), Encodings::writeId);
         Encodings.writeSet(writer, grant.replacedIds(), Encodings::writeUuid);
         Encodings.writeSet(writer, grant.retainedIds(), Encodings::writeUuid);
       }
@@ -30,6 +32,10 @@ final class ClaimCodec {
         Encodings.writeUuid(writer, credential.fingerprint());
         writer.writeString(credential.personId());
         writer.writeString(credential.deviceId());
+      }
+      case Claim.Decisions decisions -> {
+        writer.writeByte(DECISIONS);
+        writer.writeString(decisions.rootHash());
       }
       case Claim.Cancellation cancellation -> {
         writer.writeByte(CANCELLATION);
@@ -47,6 +53,7 @@ final class ClaimCodec {
               reader.readString(),
               reader.readString(),
               Encodings.readSet(reader, input -> readConstant(input, Role.values())),
+              Encodings.readSet(reader, Encodings::readId),
               Encodings.readSet(reader, Encodings::readUuid),
               Encodings.readSet(reader, Encodings::readUuid));
       case CREDENTIAL ->
@@ -58,6 +65,7 @@ final class ClaimCodec {
       case CANCELLATION ->
           new Claim.Cancellation(
               Encodings.readUuid(reader), Encodings.readSet(reader, Encodings::readUuid));
+      case DECISIONS -> new Claim.Decisions(reader.readString());
       default -> throw new MalformedDataException("unknown claim tag " + tag);
     };
   }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import keel.core.Id;
 import keel.core.InvalidOperationException;
 import keel.peer.access.AccessException;
 import keel.peer.access.AdminKey;
@@ -62,25 +63,31 @@ public final class Issuer {
   }
 
   /** Returns the id of the new person. */
-  public String addPerson(String name, Set<Role> roles) throws AccessException {
+  public String addPerson(String name, Set<Role> roles, Set<Id> scope) throws AccessException {
     byte[] idBytes = new byte[PERSON_ID_BYTES];
     new SecureRandom().nextBytes(idBytes);
     Person person =
-        new Person(HexFormat.of().formatHex(idBytes), "", Set.of(), List.of(), List.of());
-    signGrant(person, name, roles);
+        new Person(HexFormat.of().formatHex(idBytes), "", Set.of(), Set.of(), List.of(), List.of());
+    signGrant(person, name, roles, scope);
     return person.id();
   }
 
   /**
-   * Replaces the grants of a person. A null {@code name} or {@code roles} stays as it is.
+   * Replaces the grants of a person. A null {@code name}, {@code roles} or {@code scope} stays as
+   * it is.
    *
    * @return the new code after a promotion to publisher, which cancels all earlier codes and keys
    *     because another publisher may have them; otherwise null
    */
   public @Nullable EnrolmentCode replaceGrant(
-      String personId, @Nullable String name, @Nullable Set<Role> roles) throws AccessException {
+      String personId, @Nullable String name, @Nullable Set<Role> roles, @Nullable Set<Id> scope)
+      throws AccessException {
     Person person = getPerson(personId);
-    signGrant(person, name, roles == null ? person.roles() : roles);
+    signGrant(
+        person,
+        name,
+        roles == null ? person.roles() : roles,
+        scope == null ? person.scope() : scope);
     if (roles == null
         || !roles.contains(Role.PUBLISHER)
         || person.roles().contains(Role.PUBLISHER)) {
@@ -143,7 +150,7 @@ public final class Issuer {
     }
   }
 
-  private void signGrant(Person person, @Nullable String name, Set<Role> roles)
+  private void signGrant(Person person, @Nullable String name, Set<Role> roles, Set<Id> scope)
       throws AccessException {
     if (roles.contains(Role.PUBLISHER) || hasPublisherGrant(person)) {
       requireAdministrator("appoint, change or remove a publisher");
@@ -154,17 +161,34 @@ public final class Issuer {
     }
     Set<UUID> credentialIds = collectIds(people.listCredentials(person.id()));
     Set<UUID> retainedIds =
-        roles.contains(Role.PUBLISHER)
-            ? Set.of()
-            : people.listValidIds(
-                each -> !each.grantIds().isEmpty() && credentialIds.contains(each.signerId()));
+        people.listValidIds(
+            each ->
+                !each.grantIds().isEmpty()
+                    && credentialIds.contains(each.signerId())
+                    && !wouldAuthorize(roles, scope, each));
     signClaim(
         new Claim.Grant(
             person.id(),
             name == null ? person.name() : checkName(person, name),
             granted,
+            roles.contains(Role.APPROVER) ? scope : Set.of(),
             collectIds(person.listAllGrants()),
             retainedIds));
+  }
+
+  private boolean wouldAuthorize(Set<Role> roles, Set<Id> scope, Statement statement) {
+    if (!(statement.claim() instanceof Claim.Decisions)) {
+      return roles.contains(Role.PUBLISHER);
+    }
+    return roles.contains(Role.APPROVER)
+        && (scope.isEmpty()
+            || statement.grantIds().stream()
+                .map(people::findStatement)
+                .anyMatch(
+                    each ->
+                        each != null
+                            && !each.getGrant().scope().isEmpty()
+                            && scope.containsAll(each.getGrant().scope())));
   }
 
   /** Returns the normalized {@code name} unless it is malformed or someone else has it. */
@@ -232,7 +256,7 @@ public final class Issuer {
         .anyMatch(People::appointsPublisher);
   }
 
-  private static Set<UUID> collectIds(List<Statement> statements) {
+  static Set<UUID> collectIds(List<Statement> statements) {
     return statements.stream().map(Statement::id).collect(Collectors.toSet());
   }
 }

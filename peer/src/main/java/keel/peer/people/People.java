@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
@@ -19,6 +20,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import keel.core.Attribution;
+import keel.core.Id;
 import keel.storage.StoredManual;
 import org.jspecify.annotations.Nullable;
 
@@ -75,17 +77,19 @@ public final class People {
         statementsByEncoding.values().stream().sorted(CHRONOLOGICAL_ORDER).toList()) {
       statementsById.put(statement.id(), statement);
       statementsByShortId.put(statement.getShortId(), statement);
-      List<Statement> group =
-          switch (statement.claim()) {
-            case Claim.Grant grant ->
-                grantsByPerson.computeIfAbsent(grant.personId(), _ -> new ArrayList<>());
-            case Claim.Credential credential ->
-                credentialsByPerson.computeIfAbsent(credential.personId(), _ -> new ArrayList<>());
-            case Claim.Cancellation cancellation ->
-                cancellationsByCredential.computeIfAbsent(
-                    cancellation.credentialId(), _ -> new ArrayList<>());
-          };
-      group.add(statement);
+      switch (statement.claim()) {
+        case Claim.Grant grant ->
+            grantsByPerson.computeIfAbsent(grant.personId(), _ -> new ArrayList<>()).add(statement);
+        case Claim.Credential credential ->
+            credentialsByPerson
+                .computeIfAbsent(credential.personId(), _ -> new ArrayList<>())
+                .add(statement);
+        case Claim.Cancellation cancellation ->
+            cancellationsByCredential
+                .computeIfAbsent(cancellation.credentialId(), _ -> new ArrayList<>())
+                .add(statement);
+        default -> {}
+      }
     }
   }
 
@@ -144,7 +148,17 @@ public final class People {
       roles.addAll(List.of(Role.READER, Role.PUBLISHER));
     }
     String name = (current.isEmpty() ? authentic : current).getLast().getGrant().name();
-    return new Person(personId, name, roles, current, disputed);
+    List<Set<Id>> scopes =
+        Stream.concat(current.stream(), disputed.stream())
+            .map(each -> each.getGrant().scope())
+            .filter(each -> !each.isEmpty())
+            .toList();
+    Set<Id> scope = new TreeSet<>(scopes.isEmpty() ? Set.of() : scopes.getFirst());
+    scopes.forEach(scope::retainAll);
+    if (scope.isEmpty() && !scopes.isEmpty()) {
+      roles.remove(Role.APPROVER);
+    }
+    return new Person(personId, name, roles, scope, current, disputed);
   }
 
   /**
@@ -253,7 +267,34 @@ public final class People {
     return signer == null ? null : findPerson(signer.getCredential().personId());
   }
 
-  boolean isValid(Statement statement) {
+  /**
+   * Returns whether the decisions of {@code statement} count for the section that {@code path} has
+   * with its ancestors.
+   */
+  public boolean isValidAt(Statement statement, Collection<Id> path) {
+    return isValid(statement)
+        && listLimitingGrants(statement, VALIDITY_DEPTH).allMatch(each -> each.mayApprove(path));
+  }
+
+  /**
+   * Returns the grants that the authentic {@code statement} names, and each later or concurrent one
+   * that does not retain it.
+   */
+  private Stream<Claim.Grant> listLimitingGrants(Statement statement, int depth) {
+    List<Statement> earlier = listWithReplaced(statement.grantIds().stream());
+    Statement signer = Objects.requireNonNull(statementsById.get(statement.signerId()));
+    return listGrants(signer.getCredential().personId())
+        .filter(
+            each ->
+                statement.grantIds().contains(each.id())
+                    || (!earlier.contains(each)
+                        && !each.getGrant().retainedIds().contains(statement.id())
+                        && isEffective(each, depth)))
+        .map(Statement::getGrant);
+  }
+
+  /** {@code statement} need not be in this set. */
+  public boolean isValid(Statement statement) {
     return isValid(statement, VALIDITY_DEPTH);
   }
 
@@ -292,7 +333,8 @@ public final class People {
         .filter(id -> !id.equals(statement.manualId()));
   }
 
-  private boolean isAuthentic(@Nullable Statement statement) {
+  /** {@code statement} need not be in this set. */
+  public boolean isAuthentic(@Nullable Statement statement) {
     return statement != null
         && getOrCompute(authenticityResults, statement.id(), () -> computeAuthenticity(statement));
   }
@@ -305,8 +347,9 @@ public final class People {
       return false;
     }
     Statement signer = statementsById.get(statement.signerId());
-    if (signer != null
-        && !(signer.claim() instanceof Claim.Credential && isAuthorized(signer, statement))) {
+    if (signer == null
+        ? statement.claim() instanceof Claim.Personal
+        : !(signer.claim() instanceof Claim.Credential && isAuthorized(signer, statement))) {
       return false;
     }
     UUID fingerprint = signer == null ? manualId : signer.getCredential().fingerprint();
@@ -316,7 +359,7 @@ public final class People {
   private boolean isAuthorized(Statement signer, Statement statement) {
     String personId = signer.getCredential().personId();
     return switch (signer.getCredential().kind()) {
-      case ADMIN_KEY -> true;
+      case ADMIN_KEY -> !(statement.claim() instanceof Claim.Personal);
       case CODE ->
           statement.claim() instanceof Claim.Cancellation
               || (statement.claim() instanceof Claim.Credential key
@@ -324,9 +367,12 @@ public final class People {
                   && key.personId().equals(personId));
       case KEY ->
           !statement.grantIds().isEmpty()
-              && areGrants(statement.grantIds(), personId, People::appointsPublisher)
-              && isExclusive(signer)
-              && mayPublisherSign(statement.claim());
+              && (statement.claim() instanceof Claim.Decisions
+                  ? areGrants(
+                      statement.grantIds(), personId, each -> each.roles().contains(Role.APPROVER))
+                  : areGrants(statement.grantIds(), personId, People::appointsPublisher)
+                      && isExclusive(signer)
+                      && mayPublisherSign(statement.claim()));
     };
   }
 
@@ -336,7 +382,7 @@ public final class People {
           !appointsPublisher(grant)
               && areGrants(grant.replacedIds(), grant.personId(), each -> !appointsPublisher(each));
       case Claim.Credential credential -> credential.kind() == Claim.Credential.Kind.CODE;
-      case Claim.Cancellation _ -> true;
+      case Claim.Cancellation _, Claim.Personal _ -> true;
     };
   }
 
@@ -365,7 +411,16 @@ public final class People {
                             && !each.getCancellation().retainedIds().contains(statement.id())
                             && isEffective(each, depth))
             && (signer.getCredential().kind() != Claim.Credential.Kind.KEY
-                || !isExcludedByDemotion(statement, signer.getCredential().personId(), depth)));
+                || (statement.claim() instanceof Claim.Decisions
+                    ? hasApproverGrants(statement, depth)
+                    : !isExcludedByDemotion(statement, signer.getCredential().personId(), depth))));
+  }
+
+  private boolean hasApproverGrants(Statement statement, int depth) {
+    return statement.grantIds().stream()
+            .allMatch(id -> isValid(Objects.requireNonNull(statementsById.get(id)), depth))
+        && listLimitingGrants(statement, depth)
+            .allMatch(each -> each.roles().contains(Role.APPROVER));
   }
 
   /** {@code statement} is a cancellation or a demotion. */

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param id the hash of the signed bytes, so a statement that two peers have recorded counts once
  * @param signerId the statement of the signing credential; {@code manualId} for the original
  *     administrator key
- * @param grantIds the grants that make the signer a publisher; empty for other signers
+ * @param grantIds the grants that make the signer a publisher or approver; empty for other signers
  * @param timeMillis the signer's clock, which decides nothing
  */
 public record Statement(
@@ -48,7 +48,7 @@ public record Statement(
   }
 
   /** Returns null if {@code encoded} is no statement. */
-  static @Nullable Statement decode(String encoded) {
+  public static @Nullable Statement decode(String encoded) {
     try {
       byte[] bytes = Base64.getDecoder().decode(encoded);
       ByteReader reader = new ByteReader(SigningKey.readMessage(bytes));

@@ -48,7 +48,7 @@ class PeopleTest {
     EnrolmentCode addPerson(EnrolmentCode.Enrolment publisher, String name, Set<Role> roles)
         throws AccessException {
       Issuer issuer = createIssuer(publisher);
-      EnrolmentCode code = issuer.issueCode(issuer.addPerson(name, roles));
+      EnrolmentCode code = issuer.issueCode(issuer.addPerson(name, roles, Set.of()));
       addAll(issuer.listStatements());
       return code;
     }
@@ -63,7 +63,7 @@ class PeopleTest {
     EnrolmentCode setRoles(EnrolmentCode.Enrolment publisher, String name, Set<Role> roles)
         throws AccessException {
       Issuer issuer = createIssuer(publisher);
-      EnrolmentCode code = issuer.replaceGrant(getPerson(name).id(), null, roles);
+      EnrolmentCode code = issuer.replaceGrant(getPerson(name).id(), null, roles, null);
       addAll(issuer.listStatements());
       return code;
     }
@@ -173,8 +173,8 @@ class PeopleTest {
     var author = site.enrolKey(site.addPerson(null, "Ben", AUTHOR));
     var publisher = site.enrolKey(site.addPerson(null, "Ada", PUBLISHER));
     UUID manualId = adminKey.getManualId();
-    Claim grant = new Claim.Grant("01", "Eve", AUTHOR, Set.of(), Set.of());
-    Claim appointment = new Claim.Grant("02", "Eve", PUBLISHER, Set.of(), Set.of());
+    Claim grant = new Claim.Grant("01", "Eve", AUTHOR, Set.of(), Set.of(), Set.of());
+    Claim appointment = new Claim.Grant("02", "Eve", PUBLISHER, Set.of(), Set.of(), Set.of());
 
     site.addAll(
         List.of(
@@ -211,7 +211,7 @@ class PeopleTest {
     Issuer original = site.createIssuer(null);
     AdminKey spare = original.issueSpareKey();
     Issuer issuer = Issuer.forAdministrator(site.addAll(original.listStatements()).people, spare);
-    issuer.addPerson("Ada", PUBLISHER);
+    issuer.addPerson("Ada", PUBLISHER, Set.of());
     site.addAll(issuer.listStatements())
         .cancelCredential(null, site.people.listCredentials("").getFirst().id());
 
@@ -255,7 +255,7 @@ class PeopleTest {
     site.cancelCredential(null, spareId);
     parent.cancelCredential(child.id());
     parent.cancelCredential(publisher.credential().id());
-    parent.replaceGrant(site.getPerson("Ada").id(), null, AUTHOR);
+    parent.replaceGrant(site.getPerson("Ada").id(), null, AUTHOR, null);
     site.addAll(parent.listStatements());
 
     assertThat(List.of(child, publisher.credential()))

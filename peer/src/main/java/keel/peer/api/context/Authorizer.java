@@ -4,11 +4,14 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
 import keel.core.Attribution;
 import keel.formats.json.Json;
+import keel.peer.access.AccessException;
 import keel.peer.http.AccessGuard;
 import keel.peer.http.Exchange;
 import keel.peer.http.HttpException;
+import keel.peer.people.KeyFiles;
 import keel.peer.people.People;
 import keel.peer.people.Person;
+import keel.peer.people.PersonalSigner;
 import keel.peer.people.Role;
 import keel.peer.people.SignIns;
 import keel.peer.people.Statement;
@@ -19,7 +22,14 @@ import org.jspecify.annotations.Nullable;
 /** Checks a request's sign-in against the grants that this peer holds. Called on the event loop. */
 public final class Authorizer {
   /** A signed-in person, and the statement of their key on this computer. */
-  public record Principal(Person person, Statement credential) {}
+  public record Principal(Person person, Statement credential) {
+    /** Takes about 0.2 s, so call it on a worker. */
+    public PersonalSigner unlockSigner(People people, KeyFiles keyFiles, String passphrase)
+        throws AccessException {
+      return new PersonalSigner(
+          people, person, credential, keyFiles.unlockKey(credential.id(), passphrase));
+    }
+  }
 
   private static final int DEVICE_PREFIX_LENGTH = 8;
 

@@ -3,7 +3,6 @@ package keel.peer.api.control;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import keel.core.Id;
@@ -18,7 +17,6 @@ import keel.formats.json.JsonReader;
 import keel.peer.api.context.ApiContext;
 import keel.peer.api.context.RequestBody;
 import keel.peer.api.context.RequestIds;
-import keel.peer.api.edit.EditSubmissionResource;
 import keel.peer.control.CommentThread;
 import keel.peer.control.Comments;
 import keel.peer.control.EditAuthors;
@@ -30,7 +28,7 @@ import keel.peer.people.Role;
 import keel.storage.EditReceipt;
 
 /** The requests that add to a thread. Each is saved as an edit. */
-record CommentResource(ApiContext context) {
+record CommentResource(ApiContext context, KeyedEdits edits) {
   void addComment(Exchange exchange) throws IOException {
     RequestBody request =
         new RequestBody(exchange, "text", "from#", "quote", "replacement", "author");
@@ -42,7 +40,7 @@ record CommentResource(ApiContext context) {
               json.writeStringField("edit", receipt.edit().toString());
               json.writeStringField("comment", CommentThread.formatId(node, receipt.edit()));
             };
-    if (repeatReply(exchange, encoder)) {
+    if (edits.repeatReply(exchange, encoder)) {
       return;
     }
     String author = authorizeEdit(exchange, Role.READER, request);
@@ -65,7 +63,7 @@ record CommentResource(ApiContext context) {
                       authors.listAuthors(ContentIds.listIds(snapshot, node)));
           exchange.runStepOn(
               exchange.getEventLoop(),
-              _ -> submitEdit(exchange, author, List.of(operation), encoder));
+              _ -> edits.submitEdit(exchange, author, List.of(operation), encoder));
         });
   }
 
@@ -115,9 +113,8 @@ record CommentResource(ApiContext context) {
       Role role,
       RequestBody request,
       BiFunction<CommentThread, String, List<Operation>> planner) {
-    Function<EditReceipt, JsonFields> encoder =
-        receipt -> json -> json.writeStringField("edit", receipt.edit().toString());
-    if (repeatReply(exchange, encoder)) {
+    Function<EditReceipt, JsonFields> encoder = KeyedEdits::encodeReceipt;
+    if (edits.repeatReply(exchange, encoder)) {
       return;
     }
     String author = authorizeEdit(exchange, role, request);
@@ -129,7 +126,7 @@ record CommentResource(ApiContext context) {
           "unknown_comment",
           "this peer has no comment " + JsonReader.quoteValue(exchange.getPathParameter()));
     }
-    submitEdit(exchange, author, planner.apply(thread, author), encoder);
+    edits.submitEdit(exchange, author, planner.apply(thread, author), encoder);
   }
 
   private static Operation planResolution(
@@ -178,27 +175,5 @@ record CommentResource(ApiContext context) {
 
   private String authorizeEdit(Exchange exchange, Role role, RequestBody request) {
     return context.authorizer().authorizeEdit(exchange, role, request.getValueOrEmpty("author"));
-  }
-
-  /** Returns whether the request is a retry, which has got the first reply. */
-  private boolean repeatReply(Exchange exchange, Function<EditReceipt, JsonFields> encoder) {
-    String key = EditSubmissionResource.getIdempotencyKey(exchange);
-    CompletableFuture<EditReceipt> first = key == null ? null : context.replica().findReceipt(key);
-    if (first != null) {
-      exchange.sendJsonWhenDone(first, encoder);
-    }
-    return first != null;
-  }
-
-  private void submitEdit(
-      Exchange exchange,
-      String author,
-      List<Operation> operations,
-      Function<EditReceipt, JsonFields> encoder) {
-    exchange.sendJsonWhenDone(
-        context
-            .replica()
-            .submitEdit(author, operations, EditSubmissionResource.getIdempotencyKey(exchange)),
-        encoder);
   }
 }

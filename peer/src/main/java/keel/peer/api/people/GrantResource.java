@@ -3,17 +3,23 @@ package keel.peer.api.people;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import keel.core.DocumentView;
+import keel.core.Id;
 import keel.core.Operation;
+import keel.core.document.DocumentSnapshot;
 import keel.formats.json.JsonReader;
 import keel.peer.access.AccessException;
 import keel.peer.access.AdminKey;
 import keel.peer.api.context.ApiContext;
 import keel.peer.api.context.Authorizer;
 import keel.peer.api.context.RequestBody;
+import keel.peer.api.context.RequestIds;
+import keel.peer.control.Decision;
 import keel.peer.http.Exchange;
 import keel.peer.http.HttpException;
 import keel.peer.people.EnrolmentCode;
@@ -32,27 +38,36 @@ record GrantResource(ApiContext context, KeyFiles keyFiles) {
   }
 
   void addPerson(Exchange exchange) throws IOException {
-    RequestBody request = new RequestBody(exchange, "name", "roles[]", "adminKey", "passphrase");
+    RequestBody request =
+        new RequestBody(exchange, "name", "roles[]", "scope[]", "adminKey", "passphrase");
+    Set<Id> scope = Objects.requireNonNullElse(findScope(request), Set.of());
     signAndRecord(
         exchange,
         request,
         issuer -> {
           String personId =
               issuer.addPerson(
-                  request.getValue("name"), RequestBody.requireField("roles", findRoles(request)));
+                  request.getValue("name"),
+                  RequestBody.requireField("roles", findRoles(request)),
+                  scope);
           return Map.of("person", personId, "code", issuer.issueCode(personId).encode());
         });
   }
 
   void replaceGrant(Exchange exchange) throws IOException {
-    RequestBody request = new RequestBody(exchange, "name", "roles[]", "adminKey", "passphrase");
+    RequestBody request =
+        new RequestBody(exchange, "name", "roles[]", "scope[]", "adminKey", "passphrase");
+    Set<Id> scope = findScope(request);
     signAndRecord(
         exchange,
         request,
         issuer -> {
           EnrolmentCode code =
               issuer.replaceGrant(
-                  exchange.getPathParameter(), request.findValue("name"), findRoles(request));
+                  exchange.getPathParameter(),
+                  request.findValue("name"),
+                  findRoles(request),
+                  scope);
           return code == null ? Map.of() : Map.of("code", code.encode());
         });
   }
@@ -96,14 +111,16 @@ record GrantResource(ApiContext context, KeyFiles keyFiles) {
         request.findValue("adminKey") == null
             ? authorizer.requireRole(exchange, Role.PUBLISHER)
             : null;
+    DocumentSnapshot snapshot = context.replica().getDocument().createSnapshot();
     exchange.runStepOn(
         context.requestWorker(),
         _ -> {
+          People known = Decision.addSignedBatches(people, snapshot);
           Issuer issuer =
               publisher == null
-                  ? Issuer.forAdministrator(people, AdminKey.parse(request.getValue("adminKey")))
+                  ? Issuer.forAdministrator(known, AdminKey.parse(request.getValue("adminKey")))
                   : Issuer.forPublisher(
-                      people,
+                      known,
                       publisher.credential(),
                       keyFiles.unlockKey(
                           publisher.credential().id(), request.getValue("passphrase")));
@@ -142,6 +159,16 @@ record GrantResource(ApiContext context, KeyFiles keyFiles) {
         ? null
         : names.stream()
             .map(name -> RequestBody.parseConstant("an element of roles", name, Role.values()))
+            .collect(Collectors.toSet());
+  }
+
+  private @Nullable Set<Id> findScope(RequestBody request) {
+    List<String> ids = request.findList("scope");
+    DocumentView document = context.replica().getDocument();
+    return ids == null
+        ? null
+        : ids.stream()
+            .map(id -> document.getNode(RequestIds.parseNodeId(id, document.getRootId())).id())
             .collect(Collectors.toSet());
   }
 }

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import keel.formats.json.Json;
+import keel.formats.jsonl.NodeJson;
 import keel.peer.api.context.ApiContext;
 import keel.peer.api.context.Authorizer;
 import keel.peer.http.Exchange;
@@ -78,6 +79,7 @@ record PeopleResource(ApiContext context, KeyFiles keyFiles) {
       json.writeString(Json.getPublicName(role));
     }
     json.writeEndArray();
+    NodeJson.writeIds(json, "scope", List.copyOf(person.scope()));
   }
 
   private static void writeCredentials(

@@ -4,12 +4,14 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import keel.core.document.DocumentSnapshot;
 import keel.formats.json.JsonReader;
 import keel.peer.access.AccessException;
 import keel.peer.access.Device;
 import keel.peer.access.SigningKey;
 import keel.peer.api.context.ApiContext;
 import keel.peer.api.context.RequestBody;
+import keel.peer.control.Decision;
 import keel.peer.http.AccessGuard;
 import keel.peer.http.Exchange;
 import keel.peer.http.HttpException;
@@ -38,12 +40,13 @@ record SignInResource(ApiContext context, KeyFiles keyFiles) {
             .findAny()
             .orElseThrow(
                 () -> HttpException.createBusy("this peer has not loaded device.key; retry later"));
+    DocumentSnapshot snapshot = context.replica().getDocument().createSnapshot();
     exchange.runStepOn(
         context.requestWorker(),
         _ -> {
           EnrolmentCode.Enrolment enrolment =
               EnrolmentCode.parse(request.getValue("code"))
-                  .enrolKey(people, device.id().toString());
+                  .enrolKey(Decision.addSignedBatches(people, snapshot), device.id().toString());
           keyFiles.writeKey(
               enrolment.credential().id(), enrolment.key(), request.getValue("passphrase"));
           JsonFields reply = createSignIn(exchange, enrolment.credential(), enrolment.key());

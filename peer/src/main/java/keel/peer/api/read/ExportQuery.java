@@ -57,6 +57,12 @@ public record ExportQuery(
     return new Export(
         snapshot,
         new ExportRequest(
-            format, scope, root, selected.caption(), changeBars, UnaryOperator.identity()));
+            format,
+            scope,
+            root,
+            selected.caption(),
+            changeBars,
+            format == ExportFormat.HTML ? reader.createStatusFormatter(selected, history) : _ -> "",
+            UnaryOperator.identity()));
   }
 }

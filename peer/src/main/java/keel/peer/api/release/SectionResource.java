@@ -66,6 +66,7 @@ final class SectionResource implements Handler {
                       ? ChangeBars.NONE
                       : renderer.findChangeBars(
                           earlier.snapshot(), earlier.title(), queries.createPresenter(earlier)),
+                  states.createStatusFormatter(state, history),
                   blobs);
           exchange.sendJson(
               json -> {

@@ -1,0 +1,120 @@
+package keel.formats.approval;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import keel.core.Id;
+import keel.core.Mark;
+import keel.core.NodeView;
+import keel.formats.presentation.Link;
+import keel.formats.presentation.Presentation;
+import keel.formats.presentation.PresentedText;
+import keel.formats.xml.Whitespace;
+
+/** Builds the line of one node. A change of its output outdates every stored approval. */
+final class LineBuilder {
+  /** Starts what the presenter prints for a reference without a target. */
+  private static final Pattern MISSING_TARGET = Pattern.compile("\\[missing[: ]");
+
+  final List<String> blobs = new ArrayList<>(0);
+  private final List<Id> targets = new ArrayList<>(0);
+  private final StringBuilder markup = new StringBuilder();
+  private final NodeView node;
+  private final String text;
+  private boolean hasBrokenLink;
+
+  LineBuilder(NodeView node, Presentation presentation, int depth) {
+    this.node = node;
+    text =
+        Whitespace.normalizeText(
+            presentation.heading()
+                + " "
+                + presentation.title().formatPrinted()
+                + " "
+                + presentation.formatAllText());
+    markup.append(depth).append(' ').append(node.type());
+    appendAttributes(node.attributes());
+    // The printed words have no runs of white space, and do not tell a title from a text.
+    if (!node.label().isEmpty()) {
+      appendValue("#label", node.label());
+    }
+    if (!node.text().equals(text) && !node.text().isEmpty()) {
+      appendValue("#text", node.text());
+    }
+    for (Mark mark : node.marks()) {
+      markup
+          .append(" (")
+          .append(mark.from())
+          .append('-')
+          .append(mark.to())
+          .append(' ')
+          .append(mark.type());
+      appendAttributes(mark.attributes());
+      markup.append(')');
+    }
+    presentation.notices().forEach(notice -> appendLink(notice.link()));
+    appendGenerated(presentation.generated());
+    appendSpans(presentation.title());
+    appendSpans(presentation.text());
+  }
+
+  SectionContent.Line createLine() {
+    return new SectionContent.Line(node.id(), text, markup.toString(), targets);
+  }
+
+  boolean hasBrokenReference() {
+    return hasBrokenLink
+        || (MISSING_TARGET.matcher(text).find()
+            && !MISSING_TARGET.matcher(node.label() + node.text()).find());
+  }
+
+  private void appendSpans(PresentedText presented) {
+    for (PresentedText.Span span : presented.spans()) {
+      markup
+          .append(" [")
+          .append(span.from())
+          .append('-')
+          .append(span.to())
+          .append(' ')
+          .append(span.style());
+      appendGenerated(span.generated());
+      Stream.of(span.content(), span.note()).filter(Objects::nonNull).forEach(this::appendSpans);
+      markup.append(']');
+    }
+  }
+
+  private void appendGenerated(Presentation.Generated generated) {
+    if (generated.blob() != null) {
+      blobs.add(generated.blob());
+      appendValue("#picture", generated.blob());
+    }
+    if (generated.link() != null) {
+      appendLink(generated.link());
+    }
+  }
+
+  private void appendLink(Link link) {
+    hasBrokenLink |= link.isBroken();
+    if (link.node() != null) {
+      targets.add(link.node());
+    }
+    appendValue(
+        "#link",
+        link.isBroken() ? "" : String.valueOf(link.node() != null ? link.node() : link.url()));
+  }
+
+  private void appendAttributes(Map<String, String> attributes) {
+    if (!attributes.isEmpty()) {
+      new TreeMap<>(attributes).forEach(this::appendValue);
+    }
+  }
+
+  private void appendValue(String name, String value) {
+    markup.append(' ').append(name).append("=\"");
+    markup.append(value.replace("\\", "\\\\").replace("\"", "\\\"")).append('"');
+  }
+}

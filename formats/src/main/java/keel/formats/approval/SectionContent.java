@@ -1,0 +1,77 @@
+package keel.formats.approval;
+
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import keel.core.ByteWriter;
+import keel.core.Id;
+
+/**
+ * All that one section shows, without its generated numbers and the content of its subsections.
+ *
+ * @param lines what applies from its ancestors, and then its nodes in document order
+ * @param warningsBySubsection the lines of the warnings that precede each subsection, in the order
+ *     of the subsections
+ * @param isIncomplete whether a deleted part is missing from it
+ * @param blobs for each picture's hash, a node that shows it
+ */
+public record SectionContent(
+    List<Line> lines,
+    Map<Id, List<Line>> warningsBySubsection,
+    boolean isIncomplete,
+    List<Defect> defects,
+    Map<String, Id> blobs) {
+  private static final String HASH_VERSION = "1-";
+
+  /**
+   * One node. Only {@code text} and {@code markup} are hashed.
+   *
+   * @param text its printed words
+   * @param markup its depth, type, attributes, marks, pictures and link targets
+   * @param targets the nodes that it refers to
+   */
+  public record Line(Id node, String text, String markup, List<Id> targets) {
+    private static final String SUBSECTION = "subsection ";
+
+    static Line forSubsection(Id node, int depth) {
+      return new Line(node, "", SUBSECTION + node + " " + depth, List.of());
+    }
+
+    public boolean isSubsection() {
+      return markup.startsWith(SUBSECTION);
+    }
+  }
+
+  /** What a reader of {@code node} would miss. */
+  public record Defect(Kind kind, Id node, String text) {
+    /** The lower-case name is the name in the HTTP interface. */
+    public enum Kind {
+      BROKEN_REFERENCE,
+      MISSING_PICTURE,
+      EMPTY_WARNING,
+      MISSING_PART
+    }
+  }
+
+  /** Returns the hash that an approval names. docs/approvals.md specifies it. */
+  public static String hashLines(List<Line> lines) {
+    return HASH_VERSION
+        + hashStrings(lines.stream().flatMap(line -> Stream.of(line.text, line.markup)).toList());
+  }
+
+  /** Returns the SHA-256 of {@code strings}, each as a varint length and UTF-8, in Base64url. */
+  public static String hashStrings(List<String> strings) {
+    ByteWriter bytes = new ByteWriter(1024);
+    strings.forEach(bytes::writeString);
+    try {
+      return Base64.getUrlEncoder()
+          .withoutPadding()
+          .encodeToString(MessageDigest.getInstance("SHA-256").digest(bytes.toByteArray()));
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every Java platform must provide SHA-256", e);
+    }
+  }
+}

@@ -1,0 +1,241 @@
+package keel.peer.control;
+
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import keel.core.Conflict;
+import keel.core.Id;
+import keel.core.NodeView;
+import keel.core.Operation;
+import keel.core.document.DocumentSnapshot;
+import keel.core.view.Annotations;
+import keel.formats.approval.SectionContent;
+import keel.formats.approval.SectionReader;
+import keel.formats.presentation.ManualTree;
+import keel.peer.people.People;
+import keel.peer.people.Person;
+import org.jspecify.annotations.Nullable;
+
+/** The approval status of the sections of one state. It verifies signatures, so use a worker. */
+public final class Approvals {
+  private static final String REQUEST = "request";
+
+  /** The lower-case name is the name in the HTTP interface. */
+  public enum Status {
+    DRAFT,
+    APPROVED,
+    CHANGED,
+    /** This peer lacks a part of the state on which the status depends. */
+    UNCHECKED
+  }
+
+  /**
+   * What is open about one section.
+   *
+   * @param decisions the authentic ones that no authentic one supersedes, the oldest first
+   * @param requests those that no valid decision has answered
+   */
+  public record Review(List<Decision> decisions, List<Message> requests) {
+    public List<Decision> listDecisions(Decision.Verdict verdict) {
+      return decisions.stream().filter(each -> each.leaf().verdict() == verdict).toList();
+    }
+  }
+
+  /** The status without regard to subsections, and the approval that it refers to. */
+  public record OwnStatus(Status status, @Nullable Decision approval) {}
+
+  public final SectionReader reader;
+  public final People people;
+  final DocumentSnapshot snapshot;
+  private final ManualTree tree;
+  private final boolean isComplete;
+  private final Map<Id, OwnStatus> ownStatuses = new HashMap<>();
+
+  /** For each section that is approved without regard to them, its subsections. */
+  private final Map<Id, List<Id>> subsections = new HashMap<>();
+
+  private @Nullable Set<Id> disputedNodes;
+
+  /** {@code isComplete} is false while a join is unfinished, when conflicts may be unknown. */
+  public Approvals(DocumentSnapshot snapshot, People people, boolean isComplete) {
+    this.snapshot = snapshot;
+    this.people = people;
+    this.isComplete = isComplete;
+    reader = new SectionReader(snapshot);
+    tree = reader.presenter.tree;
+  }
+
+  public static Operation planRequest(Id section, String encodedAuthor, String text) {
+    return new Operation.Annotate(section, Message.encodeFields(REQUEST, encodedAuthor, text));
+  }
+
+  /** A section is approved only if all its subsections are. */
+  public Status getStatus(Id section) {
+    Status own = getOwnStatus(section).status;
+    for (Deque<Id> pending = new ArrayDeque<>(subsections.getOrDefault(section, List.of()));
+        !pending.isEmpty(); ) {
+      Id next = pending.pop();
+      if (getOwnStatus(next).status != Status.APPROVED) {
+        return Status.CHANGED;
+      }
+      subsections.getOrDefault(next, List.of()).reversed().forEach(pending::push);
+    }
+    return own;
+  }
+
+  public OwnStatus getOwnStatus(Id section) {
+    return ownStatuses.computeIfAbsent(section, this::computeOwnStatus);
+  }
+
+  /** Returns the line of a printed sheet. */
+  public String formatStatus(Id section) {
+    Decision approval = getOwnStatus(section).approval;
+    if (approval == null) {
+      return "Draft: not approved";
+    }
+    String origin =
+        " by "
+            + getSignerName(approval)
+            + " on "
+            + LocalDate.ofInstant(
+                Instant.ofEpochMilli(approval.statement().timeMillis()), ZoneOffset.UTC)
+            + (approval.leaf().isSelfApproval() ? " (self-approval)" : "");
+    return switch (getStatus(section)) {
+      case APPROVED -> "Approved" + origin;
+      case UNCHECKED -> "Approval not yet checked";
+      case DRAFT, CHANGED -> "CHANGED SINCE APPROVAL" + origin;
+    };
+  }
+
+  public String getSignerName(Decision decision) {
+    Person signer = people.findIssuer(decision.statement());
+    return signer == null ? "" : signer.name();
+  }
+
+  /** Returns whether {@code decision} is valid, and its section is within its signer's scope. */
+  public boolean isInEffect(Decision decision) {
+    return people.isValidAt(decision.statement(), listPathIds(decision.leaf().section()));
+  }
+
+  public List<Id> listPathIds(Id section) {
+    return tree.listPath(tree.getNode(section)).stream().map(NodeView::id).toList();
+  }
+
+  /** Returns why no approval of {@code content} counts, or null. */
+  public @Nullable String findObstacle(SectionContent content) {
+    if (content.isIncomplete()) {
+      return "a deleted part is missing from it";
+    }
+    Set<Id> disputed = getDisputedNodes();
+    return content.lines().stream()
+            .anyMatch(line -> disputed.contains(line.node()) && !line.isSubsection())
+        ? "it has an open conflict"
+        : null;
+  }
+
+  /** Returns the visible sections that have an open request, the longest waiting first. */
+  public Map<Id, List<Message>> listRequests() {
+    Annotations annotations = new Annotations(tree.getDocument());
+    String prefix = Fields.joinFields(REQUEST);
+    Map<Id, List<Message>> requests = new LinkedHashMap<>();
+    annotations.listAnnotatedNodes().stream()
+        .filter(
+            id ->
+                annotations.listAnnotations(id).stream()
+                    .anyMatch(each -> each.content().startsWith(prefix)))
+        .filter(id -> tree.getNode(id).state().isVisible())
+        .map(id -> Map.entry(id, readReview(id).requests))
+        .filter(entry -> !entry.getValue().isEmpty())
+        .sorted(
+            Comparator.comparing(entry -> entry.getValue().getFirst(), Message.CHRONOLOGICAL_ORDER))
+        .forEachOrdered(entry -> requests.put(entry.getKey(), entry.getValue()));
+    return requests;
+  }
+
+  public Review readReview(Id section) {
+    Map<String, Decision> decisionsById = new HashMap<>();
+    List<Message> requests = new ArrayList<>();
+    for (Annotations.Annotation annotation :
+        new Annotations(tree.getDocument()).listAnnotations(section)) {
+      List<String> fields = Fields.splitFields(annotation.content());
+      Decision decision = Decision.decodeAnnotation(section, annotation);
+      if (decision != null && people.isAuthentic(decision.statement())) {
+        decisionsById.putIfAbsent(decision.id(), decision);
+      } else if (fields.size() >= Message.FIELD_COUNT && fields.getFirst().equals(REQUEST)) {
+        requests.add(Message.fromFields(annotation.id(), fields));
+      }
+    }
+    for (Decision decision : List.copyOf(decisionsById.values())) {
+      // An invalid decision still ends an approval, as an invalid grant still removes roles.
+      decision.leaf().supersededIds().forEach(decisionsById::remove);
+      requests.removeIf(
+          request ->
+              decision.leaf().supersededIds().contains(request.id().toString())
+                  && people.isValid(decision.statement()));
+    }
+    requests.sort(Message.CHRONOLOGICAL_ORDER);
+    return new Review(
+        decisionsById.values().stream()
+            .sorted(
+                Comparator.<Decision>comparingLong(each -> each.statement().timeMillis())
+                    .thenComparing(Decision::id))
+            .toList(),
+        requests);
+  }
+
+  private OwnStatus computeOwnStatus(Id section) {
+    Review review = readReview(section);
+    Set<String> rejectedHashes =
+        review.listDecisions(Decision.Verdict.REJECTED).stream()
+            .map(each -> each.leaf().contentHash())
+            .collect(Collectors.toSet());
+    List<Decision> approvals =
+        review.listDecisions(Decision.Verdict.APPROVED).stream()
+            .filter(each -> !rejectedHashes.contains(each.leaf().contentHash()) && isInEffect(each))
+            .toList();
+    if (approvals.isEmpty()) {
+      return new OwnStatus(Status.DRAFT, null);
+    } else if (!isComplete) {
+      return new OwnStatus(Status.UNCHECKED, approvals.getLast());
+    } else if (!tree.getNode(section).state().isVisible()
+        || !tree.isSection(tree.getNode(section))) {
+      return new OwnStatus(Status.CHANGED, approvals.getLast());
+    }
+    SectionContent content = reader.readSection(section);
+    String hash = SectionContent.hashLines(content.lines());
+    for (Decision approval : approvals.reversed()) {
+      if (approval.leaf().contentHash().equals(hash) && findObstacle(content) == null) {
+        subsections.put(section, List.copyOf(content.warningsBySubsection().keySet()));
+        return new OwnStatus(Status.APPROVED, approval);
+      }
+    }
+    return new OwnStatus(Status.CHANGED, approvals.getLast());
+  }
+
+  /** A conflict of a deleted node counts for its nearest visible ancestor. */
+  private Set<Id> getDisputedNodes() {
+    if (disputedNodes == null) {
+      disputedNodes = new HashSet<>();
+      for (Conflict conflict : snapshot.listConflicts()) {
+        NodeView node = tree.getNode(conflict.node());
+        while (!node.state().isVisible()) {
+          node = tree.getNode(Objects.requireNonNull(node.parent()));
+        }
+        disputedNodes.add(node.id());
+      }
+    }
+    return disputedNodes;
+  }
+}

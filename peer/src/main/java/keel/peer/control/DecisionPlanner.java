@@ -1,0 +1,150 @@
+package keel.peer.control;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+import keel.core.Id;
+import keel.core.InvalidOperationException;
+import keel.core.Operation;
+import keel.formats.approval.SectionContent;
+import keel.formats.presentation.Presenter;
+import keel.peer.access.AccessException;
+import keel.peer.people.PersonalSigner;
+import keel.storage.StoredEdits;
+
+/** Signs one approver's decision about a section, or about it and its subsections. */
+public record DecisionPlanner(
+    Approvals approvals, StoredEdits edits, Id section, boolean includesSubsections) {
+  /** Each edit has one signature, and each further doubling adds a hash to every section. */
+  private static final int MAX_BATCH_SIZE = 64;
+
+  /** Visits the sections that the decision covers, and returns the hash that a request names. */
+  public String hashSections(BiConsumer<Id, SectionContent> visitor) {
+    List<String> hashes = new ArrayList<>();
+    approvals.reader.visitSections(
+        section,
+        (id, content) -> {
+          hashes.add(SectionContent.hashLines(content.lines()));
+          visitor.accept(id, content);
+          return includesSubsections;
+        });
+    return hashes.size() == 1 ? hashes.getFirst() : SectionContent.hashStrings(hashes);
+  }
+
+  /**
+   * Returns the operations of each edit; none if nothing would change.
+   *
+   * @param seenHash the {@link #hashSections} that the approver saw; a withdrawal needs none
+   */
+  public List<List<Operation>> planEdits(
+      PersonalSigner signer, Decision.Verdict verdict, String seenHash, String reason)
+      throws AccessException {
+    if (!signer.person().mayApprove(approvals.listPathIds(section))) {
+      throw new AccessException(
+          "section "
+              + section
+              + " is outside the subtrees that "
+              + signer.person().name()
+              + " may approve");
+    }
+    List<Id> sections = new ArrayList<>();
+    String hash = hashSections((id, _) -> sections.add(id));
+    if (verdict != Decision.Verdict.WITHDRAWN && !hash.equals(seenHash)) {
+      throw new InvalidOperationException(
+          InvalidOperationException.Code.STALE_REVISION,
+          "the content has changed since it was displayed; review it again");
+    }
+    ApprovalDifferences differences = new ApprovalDifferences(approvals, edits);
+    List<List<Operation>> planned = new ArrayList<>();
+    List<Decision.Leaf> leaves = new ArrayList<>();
+    Map<Id, ApprovedContent> contents = new LinkedHashMap<>();
+    for (Id id : verdict == Decision.Verdict.REJECTED ? List.of(section) : sections) {
+      Approvals.Review review = approvals.readReview(id);
+      SectionContent content = approvals.reader.readSection(id);
+      if (!hasEffect(verdict, id, review)) {
+        continue;
+      }
+      boolean isSelfApproval = false;
+      if (verdict == Decision.Verdict.APPROVED) {
+        checkObstacles(id, content);
+        contents.put(
+            id,
+            ApprovedContent.fromLines(
+                approvals.reader.presenter.tree.getDocument(), content.lines()));
+        isSelfApproval =
+            differences.listAuthors(id, content.lines()).stream()
+                .anyMatch(
+                    author -> signer.person().id().equals(approvals.people.findAuthorId(author)));
+      }
+      String contentHash = SectionContent.hashLines(content.lines());
+      leaves.add(
+          new Decision.Leaf(
+              id,
+              verdict,
+              contentHash,
+              reason,
+              listSupersededIds(verdict, contentHash, review),
+              isSelfApproval));
+      if (leaves.size() == MAX_BATCH_SIZE) {
+        planned.add(takeBatch(signer, leaves, contents));
+      }
+    }
+    if (!leaves.isEmpty()) {
+      planned.add(takeBatch(signer, leaves, contents));
+    }
+    return planned;
+  }
+
+  private boolean hasEffect(Decision.Verdict verdict, Id id, Approvals.Review review) {
+    return switch (verdict) {
+      case APPROVED ->
+          approvals.getOwnStatus(id).status() != Approvals.Status.APPROVED
+              || !review.requests().isEmpty()
+              || review.decisions().size() > 1;
+      case REJECTED -> true;
+      case WITHDRAWN -> !review.listDecisions(Decision.Verdict.APPROVED).isEmpty();
+    };
+  }
+
+  private void checkObstacles(Id id, SectionContent content) {
+    String obstacle = approvals.findObstacle(content);
+    if (obstacle != null) {
+      Presenter presenter = approvals.reader.presenter;
+      throw new InvalidOperationException(
+          InvalidOperationException.Code.BAD_REQUEST,
+          "section %s (\"%s\") cannot be approved: %s"
+              .formatted(id, presenter.formatTitle(presenter.tree.getNode(id)), obstacle));
+    }
+  }
+
+  /** The rejection of a change keeps the earlier approval, so a revert makes that count again. */
+  private static List<String> listSupersededIds(
+      Decision.Verdict verdict, String contentHash, Approvals.Review review) {
+    Stream<Decision> decisions =
+        review.decisions().stream()
+            .filter(
+                each ->
+                    verdict != Decision.Verdict.REJECTED
+                        || each.leaf().verdict() != Decision.Verdict.APPROVED
+                        || each.leaf().contentHash().equals(contentHash));
+    List<Message> requests = verdict == Decision.Verdict.WITHDRAWN ? List.of() : review.requests();
+    return Stream.concat(
+            decisions.map(Decision::id), requests.stream().map(each -> each.id().toString()))
+        .toList();
+  }
+
+  private static List<Operation> takeBatch(
+      PersonalSigner signer, List<Decision.Leaf> leaves, Map<Id, ApprovedContent> contents)
+      throws AccessException {
+    List<Operation> operations = new ArrayList<>(Decision.signLeaves(signer, leaves));
+    if (!contents.isEmpty()) {
+      operations.add(new Operation.AttachContent(ApprovedContent.encodeSections(contents)));
+    }
+    leaves.clear();
+    contents.clear();
+    return operations;
+  }
+}

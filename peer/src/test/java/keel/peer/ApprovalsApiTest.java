@@ -1,0 +1,155 @@
+package keel.peer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ApprovalsApiTest extends ApprovalFixture {
+  @Test
+  void changeUnderTheApproversPointerIsRefused() throws Exception {
+    JsonNode hash = getReview(peer, section).get("hash");
+    setTorque(55);
+
+    postAs(
+            peer,
+            approver,
+            "/nodes/" + section + "/decisions",
+            "{" + SIGNED + ",'verdict':'approved','hash':" + hash + "}")
+        .assertError(409, "stale_revision", "changed since it was displayed");
+    postDecision(peer, author, section, "approved").assertError(403, "role_required", "approver");
+    assertThat(getStatus(section)).isEqualTo("draft");
+  }
+
+  @Test
+  void changeIsShownWithItsAuthorAndARevertRevivesNoSupersededApproval() throws Exception {
+    approveSection(chapter);
+    assertThat(peer.exportDocument("html")).contains("Approved by Ben on ", "Draft: not approved");
+    JsonNode edit = setTorque(55);
+
+    assertThat(getStatus(chapter)).isEqualTo("changed");
+    JsonNode changes = getReview(peer, chapter).at("/unapproved/0/changes");
+    assertThat(changes.findValuesAsText("text")).containsExactly("50 Nm", "55 Nm");
+    assertThat(changes.at("/0/authors")).singleElement().asString().contains("Ada (verified on ");
+    assertThat(peer.sendGet("/export?format=html&node=" + paragraph).body())
+        .containsPattern("@bottom-left \\{ content: \"CHANGED SINCE APPROVAL by Ben on ");
+
+    approveSection(section);
+    assertThat(getStatus(chapter)).isEqualTo("approved");
+    applyEdit("{'op':'undo','edit':%s}", edit.get("edit"));
+    assertThat(getStatus(section)).isEqualTo("changed");
+  }
+
+  @Test
+  void rejectionAnswersTheRequestAndKeepsTheEarlierApproval() throws Exception {
+    approveSection(section);
+    setTorque(55);
+    postAs(peer, author, "/nodes/" + paragraph + "/approval-requests", "{'text':'Bulletin 12'}")
+        .getJson();
+    assertThat(
+            getAs(peer, approver, "/approval-requests?mine=true")
+                .at("/items/0/location/id")
+                .asText())
+        .isEqualTo(section);
+
+    postDecision(peer, approver, section, "rejected").getJson();
+
+    assertThat(peer.sendGet("/approval-requests").getJson().get("items")).isEmpty();
+    assertThat(getReview(peer, section).get("decisions").findValuesAsText("verdict"))
+        .containsExactly("approved", "rejected");
+    setTorque(50);
+    assertThat(getStatus(section)).isEqualTo("approved");
+    postDecision(peer, approver, section, "withdrawn").getJson();
+    assertThat(getStatus(section)).isEqualTo("draft");
+  }
+
+  @Test
+  void inheritedWarningAndReferenceTargetCountButNumbersAndCommentsDoNot() throws Exception {
+    String insert =
+        "{'op':'insert','parent':'root','after':null,'node':{'type':'chapter','label':'Oils'}}";
+    String target = applyEdit(insert).at("/created/0").asText();
+    applyEdit(
+        "{'op':'insert','parent':'%s','node':{'type':'xref','attributes':{'keel-target':'%s'}}}",
+        section, target);
+    approveSection(section);
+
+    applyEdit(insert);
+    postAs(peer, approver, "/nodes/" + paragraph + "/comments", "{'text':'Fine'}").getJson();
+    assertThat(getStatus(section)).isEqualTo("approved");
+    for (String change :
+        List.of(
+            "{'op':'relabel','node':'" + target + "','label':'Greases'}",
+            "{'op':'delete','node':'" + target + "'}",
+            "{'op':'delete','node':'" + warning + "'}",
+            "{'op':'move','node':'" + section + "','parent':'root'}",
+            "{'op':'addMark','node':'" + paragraph + "','from':1,'to':2,'type':'superscript'}")) {
+      JsonNode edit = applyEdit("%s", change);
+      assertThat(getStatus(section)).as(change).isEqualTo("changed");
+      assertThat(getReview(peer, section).at("/unapproved/0/changes")).as(change).isNotEmpty();
+      applyEdit("{'op':'undo','edit':%s}", edit.get("edit"));
+      assertThat(getStatus(section)).as(change).isEqualTo("approved");
+    }
+  }
+
+  @Test
+  void approvalCountsOnlyWithinTheScopeOfItsGrant() throws Exception {
+    applyEdit("{'op':'delete','node':'%s'}", warning);
+    changeApprover("'scope':['" + chapter + "']");
+    postDecision(peer, approver, "root", "approved").assertError(409, "access_refused", "outside");
+    approveSection(section);
+
+    applyEdit("{'op':'move','node':'%s','parent':'root'}", section);
+    assertThat(getStatus(section)).isEqualTo("draft");
+    applyEdit("{'op':'move','node':'%s','parent':'%s'}", section, chapter);
+    assertThat(getStatus(section)).isEqualTo("approved");
+  }
+
+  @Test
+  void knownApprovalOutlastsAResetAndADemotionButAConcurrentOneDoesNot() throws Exception {
+    approveSection(section);
+    enrolPerson(peer, approverCode);
+    try (PeerFixture second =
+        PeerFixture.startPeer(directory.resolve("second"), peer.getInvitation())) {
+      String token = enrolPerson(second, approverCode);
+      second.waitUntilIdentical(peer);
+      second.setOnline(false);
+      postDecision(second, token, chapter, "approved").getJson();
+      changeApprover("'roles':['reader']");
+      second.setOnline(true);
+      second.waitUntilIdentical(peer);
+
+      for (PeerFixture each : List.of(peer, second)) {
+        assertThat(getReview(each, section).get("status").asText()).isEqualTo("approved");
+        assertThat(getReview(each, chapter).get("status").asText()).isEqualTo("draft");
+        assertThat(getReview(each, chapter).at("/decisions/0/isInEffect").asBoolean(true))
+            .isFalse();
+      }
+    }
+  }
+
+  @Test
+  void oneRequestApprovesSeveralBatchesAndLabelsSelfApproval() throws Exception {
+    changeApprover("'roles':['author','approver']");
+    String insert = "{'op':'insert','parent':'root','node':{'type':'section','label':'New'}}";
+    String own =
+        postAs(
+                peer,
+                approver,
+                "/edits",
+                "{'operations':[" + String.join(",", Collections.nCopies(131, insert)) + "]}")
+            .getJson()
+            .at("/created/130")
+            .asText();
+
+    approveSection("root");
+    peer.close();
+    peer = PeerFixture.startPeer(directory.resolve("first"), null);
+
+    assertThat(getStatus("root")).isEqualTo("approved");
+    assertThat(getReview(peer, own).at("/approval/isSelfApproval").asBoolean()).isTrue();
+    assertThat(getReview(peer, section).at("/approval/isSelfApproval").asBoolean(true)).isFalse();
+    postDecision(peer, approver, "root", "approved").assertError(409, "unchanged", "already");
+  }
+}

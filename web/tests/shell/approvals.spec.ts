@@ -1,0 +1,95 @@
+import type { Page } from "@playwright/test";
+import { commentOnWord, enrolPerson, PASSPHRASE, postAsAdministrator } from "../support/control";
+import { expect, test, waitForConvergence, waitUntilSaved } from "../support/fixtures";
+import { getRow, openPanel, pressKeys, SMALL_MANUAL } from "../support/shell";
+
+async function replaceTorque(page: Page, torque: string) {
+  await page.locator("[data-text]").click();
+  await pressKeys(
+    page,
+    "End",
+    ...Array<string>(" Nm.".length).fill("ArrowLeft"),
+    "Backspace",
+    "Backspace",
+  );
+  await page.keyboard.type(torque);
+  await waitUntilSaved(page);
+}
+
+async function submitSigned(page: Page, label: string) {
+  await page.getByLabel("Your passphrase").fill(PASSPHRASE);
+  await page.getByRole("dialog").getByRole("button", { name: label, exact: true }).click();
+}
+
+test("a change is commented on, corrected, approved and released, and an offline edit outdates the approval", async ({
+  startPeers,
+  openEditor,
+}) => {
+  test.slow();
+  const peers = await startPeers(SMALL_MANUAL, 3);
+  const node = await peers[0].findNodeId("Torque to 50 Nm.");
+  const people = { Ada: ["author"], Ben: ["approver", "publisher"], Cy: ["author"] };
+  const pages: Page[] = [];
+  for (const [name, roles] of Object.entries(people)) {
+    const { code } = await postAsAdministrator(peers[0], "/people", { name, roles });
+    pages.push(await openEditor(peers[pages.length]!, name, node));
+    await enrolPerson(pages.at(-1)!, code);
+  }
+  const [ada, ben, cy] = pages as [Page, Page, Page];
+  const getStatus = (page: Page) => page.getByTestId("approval-status");
+  await waitForConvergence(...peers);
+  await peers[2]!.api.setOnline(false);
+  await cy.locator("[data-text]").click();
+  await cy.keyboard.press("End");
+  await cy.keyboard.type(" Oil the thread.");
+
+  await replaceTorque(ada, "95");
+  await expect(ben.locator("[data-text]")).toContainText("95 Nm.");
+  await commentOnWord(ben, "95", "Bulletin 12 says 55", "55");
+  await ada.keyboard.press("Alt+9");
+  await ada.getByRole("button", { name: "Apply" }).click();
+  await expect(getStatus(ada)).toHaveText("Draft");
+  await getStatus(ada).click();
+  await ada.getByRole("button", { name: "Request approval" }).click();
+  await ada.getByRole("button", { name: "Send request" }).click();
+
+  await expect(getStatus(ben)).toContainText("1 waiting");
+  await ben.keyboard.press("Alt+0");
+  await expect(ben.getByRole("region", { name: "Queue" })).toContainText("2.1 Injectors");
+  await ben.getByRole("button", { name: "Approve…" }).click();
+  await expect(ben.getByRole("dialog")).toContainText("Torque to 55 Nm.");
+  await replaceTorque(ada, "56");
+  await expect(ben.locator("[data-text]")).toContainText("56 Nm.");
+  await submitSigned(ben, "Approve");
+  await expect(ben.getByRole("dialog")).toContainText("changed since it was displayed");
+  await ben.getByRole("button", { name: "Cancel" }).click();
+  await expect(async () => {
+    await ben.keyboard.press("Escape");
+    if (await ben.getByRole("complementary").isHidden()) await getStatus(ben).click();
+    await ben.getByRole("button", { name: "Approve…" }).click();
+    await expect(ben.getByRole("dialog")).toContainText("Torque to 56 Nm.", { timeout: 200 });
+  }).toPass();
+  await submitSigned(ben, "Approve");
+  for (const page of [ada, ben]) await expect(getStatus(page)).toHaveText("Approved");
+
+  const releases = await openPanel(ben, "Releases");
+  await releases.getByLabel("Name the manual as it stands").fill("Revision B");
+  await releases.getByRole("button", { name: "Issue release" }).click();
+  await ben.getByRole("button", { name: "Issue it" }).click();
+  await expect(releases.getByRole("article", { name: "Revision B" })).toBeVisible();
+
+  await expect(getStatus(cy)).toHaveText("Draft");
+  await peers[2]!.api.setOnline(true);
+  for (const page of pages) {
+    await expect(getStatus(page)).toHaveText("Changed since approval");
+    await expect(getRow(page, "2.1 Injectors")).toContainText("changed");
+  }
+  const card = ada.getByRole("region", { name: "This section" });
+  await expect(card.locator("ins").first()).toHaveText(" Oil the thread.");
+  await expect(card).toContainText("Cy (verified on ");
+  await ben.getByRole("button", { name: "Read", exact: true }).click();
+  await expect(ben.locator("#viewer-sheet").getByText(/^Approved by Ben on /)).toBeVisible();
+  await expect(
+    ben.locator("#viewer-sheet").getByText("Torque to 56 Nm.", { exact: true }),
+  ).toBeVisible();
+});
