@@ -90,6 +90,34 @@ Two guesses were wrong, each tried at 1,000,000 edits, where the mean was 10.3:
 - That the free extension of an own key uses up the digits. Without it the mean was 11.8.
 - That the step of 32 is too small. With 1,024 as well it was 12.3.
 
+## Interleaving at deep keys
+
+The known issues said that steps can interleave at a position nested in 32 splits. The limit was really 32 key segments, above which
+a text boundary opened no paragraph block. After a history of splits at a paragraph's end, two authors each added three paragraphs
+concurrently, behind the newest one. Twenty history lengths from 1 to 100 were tried, with and without a following paragraph.
+
+| paragraph that each earlier split was in | 1 author | 2 alternating authors |
+| --- | --- | --- |
+| the newest, typed or empty | no interleaving | no interleaving |
+| the middle one, or a random one | no interleaving | no interleaving |
+| always the first | no interleaving | **interleaves from 12 splits**: `X0 Y0 X1 Y1 X2 Y2`, no conflict |
+
+So the guess that 32 Enters in a row reach the limit was wrong, but a newest-first list of two authors did. A boundary nests under
+another device's next boundary, to follow what that device appends, and then opens its block: three segments for each change of author.
+
+| option | result |
+| --- | --- |
+| limit of 32 segments | 11 splits pass, 12 fail |
+| **the limit of child keys, 500 segments (chosen)** | 167 pass, 168 fail; the 600 rounds of `repeatedSplitsAtTheEndAreNotRefused` still pass |
+| no limit | not repeated: it got the 501st split refused |
+| no nesting under the next boundary | not built: typing would have to stop nesting there too, or appended text would move to the new step |
+
+This moves the limit and leaves the growth. Keys at such a position get longer, and reach the depth limit sooner; neither cost was measured.
+
+Inserts interleave inside 519 nested pairs (`x1 y1 x2 y2`, no conflict) if both authors resume a run after 20 inserts beside it.
+With those 20 at the far end of the list, 400 to 600 pairs did not interleave: only nearby siblings count as newer keys.
+`NestedRunTest` has both remaining cases as expected failures.
+
 ## What remains
 
 - Keys in a paragraph grow by about half a segment each time it is rewritten in full (100,000 bursts

@@ -41,14 +41,14 @@ public final class KeyFactory {
    */
   private static final int MAX_DEPTH = 1500;
 
-  /** A longer key of a new child may leave an old block, so that it stays below the depth limit. */
-  private static final int MAX_INSERT_KEY_LENGTH = MAX_DEPTH / 3 * OrderKeys.SEGMENT_LENGTH;
+  /**
+   * To stay below {@link #MAX_DEPTH}, a longer key of a new child may leave an old block, and a
+   * longer text boundary opens no paragraph block.
+   */
+  private static final int MAX_BLOCK_KEY_LENGTH = MAX_DEPTH / 3 * OrderKeys.SEGMENT_LENGTH;
 
   /** Opens the block of the paragraphs that one device adds by splits at the end of a text. */
   private static final int PARAGRAPH_BLOCK_DIGIT = (1 << 20) + 1;
-
-  /** A longer key opens no block, so that nested blocks add a bounded number of segments. */
-  private static final int MAX_PARAGRAPH_BLOCK_KEY_LENGTH = 32 * OrderKeys.SEGMENT_LENGTH;
 
   private static final int TEXT_BOUNDARY_DIGIT = -(1 << 13);
   private static final int[] NO_KEY = {};
@@ -72,7 +72,7 @@ public final class KeyFactory {
 
   /** As {@link #createKey}, for a new child, which stays in a block of any age. */
   int[] createInsertKey(int @Nullable [] left, int @Nullable [] right, int counter, KeyList list) {
-    return checkDepth(chooseKey(left, right, counter, 1, list, MAX_INSERT_KEY_LENGTH));
+    return checkDepth(chooseKey(left, right, counter, 1, list, MAX_BLOCK_KEY_LENGTH));
   }
 
   private static int[] checkDepth(int[] key) {
@@ -183,7 +183,7 @@ public final class KeyFactory {
       return createDistantKey(left, blockEnd, offset);
     }
     int[] key = createDistantKey(findLastTypedKey(left, right, offset), right, offset);
-    return key.length > MAX_PARAGRAPH_BLOCK_KEY_LENGTH
+    return key.length > MAX_BLOCK_KEY_LENGTH
         ? key
         : OrderKeys.concatenate(
             key, new int[] {PARAGRAPH_BLOCK_DIGIT, siteIndex, offset, 0, siteIndex, offset});
