@@ -26,5 +26,11 @@
       <groupId>org.commonmark</groupId>
       <artifactId>commonmark-ext-gfm-tables</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.apache.poi</groupId>
+      <artifactId>poi-ooxml</artifactId>
+      <!-- Off the class path of the product; see PoiClassLoader. -->
+      <scope>provided</scope>
+    </dependency>
   </dependencies>
 </project>

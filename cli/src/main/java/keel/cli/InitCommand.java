@@ -27,7 +27,8 @@ final class InitCommand implements Callable<Integer> {
   @Option(
       names = "--import",
       paramLabel = "FILE",
-      description = "The manual's first content, as XML or JSON Lines. Default: an empty book.")
+      description =
+          "The manual's first content, as XML, Word (.docx) or JSON Lines. Default: an empty book.")
   @Nullable Path importFile;
 
   @Mixin SourceOptions sources;

@@ -27,6 +27,7 @@ import keel.formats.jsonl.ExportScope;
 import keel.formats.jsonl.JsonLinesExporter;
 import keel.formats.jsonl.JsonLinesImporter;
 import keel.formats.picture.BlobSource;
+import keel.formats.word.WordImporter;
 
 /** The entry points of import and export, and the only dispatch on the format. */
 public final class Formats {
@@ -40,7 +41,7 @@ public final class Formats {
   }
 
   /**
-   * Reads a manual from an XML or JSON Lines {@code file}.
+   * Reads a manual from an XML, JSON Lines or Word {@code file}.
    *
    * @throws ImportException if the content is invalid
    */
@@ -51,6 +52,9 @@ public final class Formats {
     try (InputStream input =
         new BufferedInputStream(
             new ProgressInput(Files.newInputStream(file), options.progressListener()))) {
+      if (WordImporter.isWordFile(file, input)) {
+        return WordImporter.importDocument(file, input, options);
+      }
       return switch (peekFirstCharacter(input)) {
         case '<' -> XmlImporter.importDocument(file, input, options);
         case '{', '[', -1 -> readJsonLines(file, input);
@@ -153,6 +157,6 @@ public final class Formats {
     throw new ImportException(
         file,
         1,
-        "the file is neither XML nor JSON Lines; Keel does not import Word documents, and reads Markdown only as a topic of a DITA map");
+        "the file is neither XML nor JSON Lines nor a Word document (.docx); Keel reads Markdown only as a topic of a DITA map");
   }
 }

@@ -64,7 +64,9 @@ final class TagRepair {
         && (type != null || !isRejectedByParent)) {
       return;
     }
-    if (type == null || !type.hasRequiredAttributes(element)) {
+    if (element.name.equals("danger") && !element.isInline) { // New in DocBook 5.2.
+      renameElement(element, "warning");
+    } else if (type == null || !type.hasRequiredAttributes(element)) {
       if (element.isInline && type != null && element.getChildren().isEmpty()) {
         element.setChildren(List.of(XmlNode.createText(describeBrokenReference(element))));
       }

@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 
 /** Reports an invalid input file. The message names the file, the line and the cause. */
-public final class ImportException extends IOException {
+public class ImportException extends IOException {
   public ImportException(Path file, int lineNumber, String cause) {
     super(file + ":" + lineNumber + ": " + cause);
   }

@@ -12,10 +12,19 @@ import org.jspecify.annotations.Nullable;
  * @param progressListener receives the number of bytes in each block that is read
  * @param missingFileListener receives a message for each missing file; if null, they fail the
  *     import
+ * @param trackedChanges if null, a tracked change fails the import
  */
 public record ImportOptions(
     @Nullable Path sourceRoot,
     LongConsumer progressListener,
-    @Nullable Consumer<String> missingFileListener) {
+    @Nullable Consumer<String> missingFileListener,
+    @Nullable TrackedChanges trackedChanges) {
   public static final ImportOptions DEFAULT = new ImportOptions(null, _ -> {}, null);
+
+  public ImportOptions(
+      @Nullable Path sourceRoot,
+      LongConsumer progressListener,
+      @Nullable Consumer<String> missingFileListener) {
+    this(sourceRoot, progressListener, missingFileListener, null);
+  }
 }

@@ -9,7 +9,7 @@ import keel.core.NodeContent;
  * @param root every node, with those of the memory area
  * @param deletedIndexes the preorder indexes, within {@code root}, of the subtrees that belong in
  *     the memory area
- * @param warnings a message for each printed file whose format is not read
+ * @param warnings a message for each content that is left out or changed
  */
 public record ImportedManual(
     NodeContent root,

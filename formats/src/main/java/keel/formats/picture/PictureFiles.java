@@ -28,8 +28,12 @@ public final class PictureFiles {
 
   public static Blob readFile(Path file) throws IOException {
     try (InputStream input = Files.newInputStream(file)) {
-      return createBlob(input.readNBytes(Blob.MAX_BYTES + 1));
+      return readPicture(input);
     }
+  }
+
+  public static Blob readPicture(InputStream input) throws IOException {
+    return createBlob(input.readNBytes(Blob.MAX_BYTES + 1));
   }
 
   /** Returns null if {@code uri} is not a {@code data:} URI in Base64. */

@@ -18,8 +18,6 @@ import org.jspecify.annotations.Nullable;
  * attributes change the start and the numeration.
  */
 final class ItemNumbers {
-  private static final List<String> NUMERATIONS = List.of("arabic", "loweralpha", "lowerroman");
-
   /** Items further out are left out of a number, which bounds its length. */
   private static final int MAX_DEPTH = 18;
 
@@ -58,8 +56,7 @@ final class ItemNumbers {
       boolean isS1000dStep = isStep(step) && tree.getOrigin(step).vocabulary() == Vocabulary.S1000D;
       depth = isS1000dStep ? 0 : depth;
       String numeration =
-          list.attributes()
-              .getOrDefault("numeration", NUMERATIONS.get(depth++ % NUMERATIONS.size()));
+          list.attributes().getOrDefault("numeration", Numeral.getDefaultNumeration(depth++));
       Map<Id, Integer> ordinals = getOrdinals(list).byItem;
       int ordinal = ordinals.getOrDefault(step.id(), ordinals.getOrDefault(step.parent(), 1));
       String own =

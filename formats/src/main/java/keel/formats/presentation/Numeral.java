@@ -1,5 +1,6 @@
 package keel.formats.presentation;
 
+import java.util.List;
 import java.util.Locale;
 
 /**
@@ -12,6 +13,7 @@ import java.util.Locale;
 public record Numeral(String shown, String name, String path) {
   static final Numeral NONE = new Numeral("", "", "");
 
+  private static final List<String> NUMERATIONS = List.of("arabic", "loweralpha", "lowerroman");
   private static final int MAX_ROMAN_VALUE = 3999;
   private static final int[] ROMAN_VALUES = {1000, 900, 500, 400, 100, 90, 50, 40, 10, 9, 5, 4, 1};
   private static final String[] ROMAN_DIGITS = {
@@ -22,8 +24,13 @@ public record Numeral(String shown, String name, String path) {
     return shown.isEmpty();
   }
 
+  /** Returns the numeration of a list within {@code depth} numbered items. */
+  public static String getDefaultNumeration(int depth) {
+    return NUMERATIONS.get(depth % NUMERATIONS.size());
+  }
+
   /** Formats {@code ordinal} in a {@code numeration} of DocBook; an unknown one is arabic. */
-  static String formatOrdinal(int ordinal, String numeration) {
+  public static String formatOrdinal(int ordinal, String numeration) {
     String text =
         switch (ordinal < 1 || ordinal > MAX_ROMAN_VALUE ? "" : numeration) {
           case "loweralpha", "upperalpha" -> formatLetters(ordinal);

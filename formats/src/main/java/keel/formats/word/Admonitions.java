@@ -1,0 +1,83 @@
+package keel.formats.word;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import keel.formats.xml.XmlNode;
+
+/** Recognizes warnings, cautions and notes by their style or their signal word. */
+final class Admonitions {
+  private static final String WORDS = "danger|warning|caution|important|notice|note";
+  private static final Pattern STYLE_NAME =
+      Pattern.compile("(?i)(?<!\\p{L})(" + WORDS + ")s?(?!\\p{L})");
+
+  /** The word stands alone, or before punctuation: "Note the reading" is an instruction. */
+  private static final Pattern SIGNAL_WORD =
+      Pattern.compile("(?i)[^\\p{L}\\d“\"(]*(" + WORDS + ")(\\h*($|[:!–—])|\\h+-\\h)");
+
+  private static final Pattern UPPER_CASE_SIGNAL_WORD =
+      Pattern.compile("[^\\p{L}\\d“\"(]*(DANGER|WARNING|CAUTION)\\h+\\p{Lu}\\p{Ll}");
+
+  private Admonitions() {}
+
+  /** Returns the element for a paragraph with {@code styleNames}, or "". */
+  static String findStyleType(List<String> styleNames) {
+    for (String name : styleNames) {
+      Matcher word = STYLE_NAME.matcher(name.replaceAll("(?<=\\p{Ll})(?=\\p{Lu})", " "));
+      if (word.find()) {
+        return getType(word);
+      }
+    }
+    return "";
+  }
+
+  /** Returns the element for a paragraph that starts with a signal word, or "". */
+  static String findSignalType(String text) {
+    for (Pattern pattern : List.of(SIGNAL_WORD, UPPER_CASE_SIGNAL_WORD)) {
+      Matcher word = pattern.matcher(text);
+      if (word.lookingAt()) {
+        return getType(word);
+      }
+    }
+    return "";
+  }
+
+  private static String getType(Matcher word) {
+    return word.group(1).toLowerCase(Locale.ROOT).replace("notice", "note");
+  }
+
+  /**
+   * Joins consecutive paragraphs of one style, and gives a signal word that stands alone the
+   * paragraph after it.
+   */
+  static List<Block> joinParagraphs(List<Block> blocks) {
+    List<Block> result = new ArrayList<>();
+    for (Block block : blocks) {
+      XmlNode node = block.node();
+      XmlNode open =
+          !result.isEmpty() && result.getLast().kind() == Block.Kind.ADMONITION
+              ? result.getLast().node()
+              : null;
+      boolean isBare =
+          open != null
+              && open.getChildren().size() == 1
+              && SIGNAL_WORD.matcher(Block.collectText(open)).matches();
+      if (open != null
+          && block.kind() == Block.Kind.ADMONITION
+          && node.name.equals(open.name)
+          && findSignalType(Block.collectText(node.getChildren().getFirst())).isEmpty()) {
+        open.getChildren().addAll(node.getChildren());
+      } else if (open != null
+          && isBare
+          && block.kind() == Block.Kind.OTHER
+          && node.name.equals("para")) {
+        open.getChildren().add(node);
+      } else {
+        result.add(block);
+      }
+    }
+    return result;
+  }
+}

@@ -1,0 +1,110 @@
+package keel.formats.word;
+
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Objects;
+import keel.formats.presentation.Numeral;
+import keel.formats.word.Numbering.Marker;
+import keel.formats.xml.XmlNode;
+
+/**
+ * Gives each numbered list the attributes under which Keel shows Word's numbers, and reports any
+ * that differ. A list that needs no attribute becomes a procedure.
+ */
+final class ListNumbers {
+  private final IdentityHashMap<XmlNode, Marker> markers = new IdentityHashMap<>();
+  private final List<XmlNode> outermostLists = new ArrayList<>();
+  private final ImportReport report;
+
+  ListNumbers(ImportReport report) {
+    this.report = report;
+  }
+
+  void addItem(XmlNode item, Marker marker) {
+    markers.put(item, marker);
+  }
+
+  void numberLists(XmlNode root) {
+    numberDescendants(root, 0, "");
+    boolean isContinued = false;
+    for (XmlNode list : outermostLists.reversed()) {
+      if (!isContinued
+          && list.findFirst(node -> node.name.equals("orderedlist") && !node.attributes.isEmpty())
+              == null) {
+        convertToSteps(list, "procedure");
+      }
+      isContinued = list.attributes.containsKey("continuation");
+    }
+  }
+
+  /** {@code depth} counts the numbered items around {@code node}, whose number is {@code path}. */
+  private void numberDescendants(XmlNode node, int depth, String path) {
+    if (node.name.equals("section")) {
+      report.setHeading(Block.collectText(node.getChildren().getFirst()));
+    }
+    boolean isNumbered = node.name.equals("orderedlist");
+    if (isNumbered) {
+      setAttributes(node, depth);
+    }
+    for (XmlNode child : node.getChildren()) {
+      Marker marker = isNumbered ? markers.get(child) : null;
+      if (marker == null) {
+        numberDescendants(child, depth, path);
+        continue;
+      }
+      String own = Numeral.formatOrdinal(marker.ordinal(), marker.numeration());
+      String itemPath = path.isEmpty() ? own : path + "." + own;
+      String shown = node.attributes.containsKey("inheritnum") ? itemPath : own;
+      if (!shown.equals(marker.formatNumber().replaceFirst("(?i)^step", ""))) {
+        report.addWarning(
+            "the item %s has the number %s in Keel"
+                .formatted(ImportReport.quoteText(marker.label()), shown));
+      }
+      numberDescendants(child, depth + 1, itemPath);
+    }
+  }
+
+  private void setAttributes(XmlNode list, int depth) {
+    Marker first = getMarker(list.getChildren().getFirst());
+    if (!first.numeration().equals(Numeral.getDefaultNumeration(depth))) {
+      list.setAttribute("numeration", first.numeration());
+    }
+    if (first.isInherited() && depth > 0) {
+      list.setAttribute("inheritnum", "inherit");
+    }
+    Marker previous =
+        depth > 0 || outermostLists.isEmpty()
+            ? null
+            : getMarker(outermostLists.getLast().getChildren().getLast());
+    if (previous != null
+        && previous.listId().equals(first.listId())
+        && previous.level() == first.level()
+        && previous.ordinal() + 1 == first.ordinal()) {
+      list.setAttribute("continuation", "continues");
+    } else if (first.ordinal() != 1) {
+      list.setAttribute("startingnumber", Integer.toString(first.ordinal()));
+    }
+    if (depth == 0) {
+      outermostLists.add(list);
+    }
+  }
+
+  private Marker getMarker(XmlNode item) {
+    return Objects.requireNonNull(markers.get(item));
+  }
+
+  private static void convertToSteps(XmlNode list, String name) {
+    list.name = name;
+    for (XmlNode item : list.getChildren()) {
+      if (item.name.equals("listitem")) {
+        item.name = "step";
+        // Keel counts on through all the substeps of a step, so a second list stays a list.
+        item.getChildren().stream()
+            .filter(child -> child.name.equals("orderedlist"))
+            .findFirst()
+            .ifPresent(child -> convertToSteps(child, "substeps"));
+      }
+    }
+  }
+}

@@ -1,0 +1,149 @@
+package keel.formats.word;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import keel.formats.importer.PendingChangesException;
+import keel.formats.importer.TrackedChanges;
+import org.jspecify.annotations.Nullable;
+
+/** Accepts or rejects all tracked changes, as Word's commands of those names do. */
+final class Revisions {
+  private static final Set<String> INSERTIONS = Set.of("ins", "moveTo", "cellIns");
+  private static final Set<String> DELETIONS = Set.of("del", "moveFrom", "cellDel");
+
+  /** The children of a property list that its {@code *Change} element does not record. */
+  private static final Set<String> UNRECORDED_PROPERTIES = Set.of("rPr", "sectPr");
+
+  private static final int MAX_EXAMPLE_COUNT = 3;
+
+  private final @Nullable TrackedChanges decision;
+  private final Set<String> removedKinds;
+  private final List<String> examples = new ArrayList<>();
+  private int changeCount;
+
+  /** If {@code decision} is null, {@link #reportChanges} fails for any change. */
+  Revisions(@Nullable TrackedChanges decision) {
+    this.decision = decision;
+    removedKinds = decision == TrackedChanges.REJECT ? INSERTIONS : DELETIONS;
+  }
+
+  WordElement resolveChanges(WordElement root) {
+    int previousCount = changeCount;
+    countChanges(root);
+    return changeCount == previousCount ? root : resolveElement(root);
+  }
+
+  void reportChanges(Path file, ImportReport report) throws PendingChangesException {
+    if (changeCount == 0) {
+      return;
+    }
+    String summary =
+        changeCount
+            + (changeCount == 1 ? " tracked change" : " tracked changes")
+            + (examples.isEmpty() ? "" : " (" + String.join("; ", examples) + ")");
+    if (decision == null) {
+      throw new PendingChangesException(file + ": the document has " + summary);
+    }
+    report.addWarning((decision == TrackedChanges.ACCEPT ? "accepted " : "rejected ") + summary);
+  }
+
+  private void countChanges(WordElement element) {
+    String name = element.name();
+    if (isInsertionOrDeletion(name) || name.endsWith("PrChange") || name.equals("cellMerge")) {
+      changeCount++;
+      String text = examples.size() < MAX_EXAMPLE_COUNT ? element.collectText() : "";
+      if (!text.isEmpty()) {
+        examples.add(
+            (element.getAttribute("author")
+                    + (INSERTIONS.contains(name) ? " inserted " : " deleted ")
+                    + ImportReport.quoteText(text))
+                .strip());
+      }
+    }
+    element.children().forEach(this::countChanges);
+  }
+
+  private static boolean isInsertionOrDeletion(String name) {
+    return INSERTIONS.contains(name) || DELETIONS.contains(name);
+  }
+
+  private WordElement resolveElement(WordElement element) {
+    if (element.children().isEmpty()) {
+      return element;
+    }
+    List<WordElement> children = new ArrayList<>();
+    // The content of the paragraphs whose marks are removed, which joins the next paragraph.
+    List<WordElement> joinedContent = new ArrayList<>();
+    for (WordElement child : restoreProperties(element)) {
+      if (isRemoved(child)) {
+        continue;
+      }
+      WordElement resolved = resolveElement(child);
+      if (child.name().equals("p") && hasRemovedMarker(child.getChild("pPr").getChild("rPr"))) {
+        resolved.children().stream()
+            .filter(content -> !content.name().equals("pPr"))
+            .forEach(joinedContent::add);
+      } else if (child.name().equals("p")) {
+        joinedContent.addAll(resolved.children());
+        children.add(resolved.withChildren(List.copyOf(joinedContent)));
+        joinedContent.clear();
+      } else if (isInsertionOrDeletion(child.name())) {
+        children.addAll(resolved.children());
+      } else if (child.name().equals("cellMerge")) {
+        children.addFirst(resolveMerge(child));
+      } else {
+        if (child.name().equals("tbl")) {
+          flushContent(joinedContent, children);
+        }
+        children.add(resolved);
+      }
+    }
+    flushContent(joinedContent, children);
+    return element.withChildren(children);
+  }
+
+  private static void flushContent(List<WordElement> content, List<WordElement> blocks) {
+    if (!content.isEmpty()) {
+      blocks.add(new WordElement("p", Map.of(), List.copyOf(content), ""));
+      content.clear();
+    }
+  }
+
+  private WordElement resolveMerge(WordElement change) {
+    String state = change.getAttribute(decision == TrackedChanges.REJECT ? "vMergeOrig" : "vMerge");
+    return new WordElement(
+        "vMerge", Map.of("val", state.equals("cont") ? "continue" : "restart"), List.of(), "");
+  }
+
+  /** Returns the children, which for a rejected change of properties are the former ones. */
+  private List<WordElement> restoreProperties(WordElement element) {
+    WordElement change =
+        decision == TrackedChanges.REJECT && element.name().endsWith("Pr")
+            ? element.getChild(element.name() + "Change")
+            : WordElement.ABSENT;
+    if (!change.isPresent()) {
+      return element.children();
+    }
+    List<WordElement> properties = new ArrayList<>(change.getChild(element.name()).children());
+    element.children().stream()
+        .filter(child -> UNRECORDED_PROPERTIES.contains(child.name()))
+        .forEach(properties::add);
+    return properties;
+  }
+
+  private boolean isRemoved(WordElement element) {
+    return switch (element.name()) {
+      case "tr" -> hasRemovedMarker(element.getChild("trPr"));
+      case "tc" -> hasRemovedMarker(element.getChild("tcPr"));
+      case "numPr" -> hasRemovedMarker(element);
+      default -> removedKinds.contains(element.name());
+    };
+  }
+
+  private boolean hasRemovedMarker(WordElement properties) {
+    return properties.children().stream().anyMatch(child -> removedKinds.contains(child.name()));
+  }
+}

@@ -1,0 +1,54 @@
+package keel.formats.word;
+
+import java.util.Locale;
+
+/** Converts text in a symbol font, where "m" may be drawn as "µ", to Unicode. */
+final class Symbols {
+  /** Word stores a character of a symbol font as its code, or as its code plus this. */
+  private static final int PRIVATE_USE_OFFSET = 0xF000;
+
+  private static final String SYMBOL_FROM_0X20 =
+      " !∀#∃%&∋()∗+,−./0123456789:;<=>?≅ΑΒΧΔΕΦΓΗΙϑΚΛΜΝΟΠΘΡΣΤΥςΩΞΨΖ[∴]⊥_‾αβχδεφγηιϕκλµνοπθρστυϖωξψζ{|}∼";
+  private static final String SYMBOL_FROM_0XA0 =
+      "\u00A0ϒ′≤⁄∞ƒ♣♦♥♠↔←↑→↓°±″≥×∝∂•÷≠≡≈…⏐⎯↵ℵℑℜ℘⊗⊕∅∩∪⊃⊇⊄⊂⊆∈∉∠∇®©™∏√⋅¬∧∨⇔⇐⇑⇒⇓◊〈®©™∑";
+  private static final String WINGDINGS_CODES = " ßàáâçèéêóûüýþo¨nl§ØJL";
+  private static final String WINGDINGS_CHARACTERS = " ←→↑↓⬅➔⬆⬇⇔✗✓☒☑□◻■●▪➢☺☹";
+
+  private Symbols() {}
+
+  /** A character without an equivalent becomes U+FFFD, with a warning. */
+  static String decodeText(String text, String font, ImportReport report) {
+    String name = font.toLowerCase(Locale.ROOT);
+    boolean isSymbolFont =
+        name.equals("symbol") || name.startsWith("wingdings") || name.equals("webdings");
+    char[] units = text.toCharArray();
+    for (int index = 0; index < units.length; index++) {
+      int code = units[index] & 0xFF;
+      if (units[index] - code == PRIVATE_USE_OFFSET
+          || (isSymbolFont && units[index] == code && code > ' ')) {
+        units[index] = decodeCharacter(code, name);
+        if (units[index] == '\uFFFD') {
+          report.addWarning(
+              "the character %d of the font %s is shown as \uFFFD"
+                  .formatted(code, ImportReport.quoteText(font)));
+        }
+      }
+    }
+    return new String(units);
+  }
+
+  private static char decodeCharacter(int code, String font) {
+    return switch (font) {
+      case "symbol" ->
+          code < 0xA0
+              ? getCharacter(SYMBOL_FROM_0X20, code - 0x20)
+              : getCharacter(SYMBOL_FROM_0XA0, code - 0xA0);
+      case "wingdings" -> getCharacter(WINGDINGS_CHARACTERS, WINGDINGS_CODES.indexOf(code));
+      default -> code == ' ' ? ' ' : '\uFFFD';
+    };
+  }
+
+  private static char getCharacter(String characters, int index) {
+    return index >= 0 && index < characters.length() ? characters.charAt(index) : '\uFFFD';
+  }
+}
