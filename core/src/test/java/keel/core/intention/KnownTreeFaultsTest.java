@@ -254,8 +254,7 @@ class KnownTreeFaultsTest {
 
   /** See journal/intention-runs-tree.md. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void overlappingRestructuringsListTheirChangedOrder() {
+  void redoOfAnUndoIntoADeletedParentPassesNoContent() {
     checkSeeds(WorkloadType.NESTING, 300036201);
   }
 

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import keel.core.ArchiveUnavailableException;
@@ -386,7 +387,7 @@ record Crossings(EditContext edit) {
     return node.state == NodeState.LIVE
         && !node.placement.hasSamePosition(destination)
         && Regroupings.isRegrouping(edit.nodes, node, target)
-        && hasArrivedInOrder(node, arrivalKey)
+        && (hasArrivedInOrder(node, arrivalKey) || hasUnrecordedReturn(node, destination))
         && passesContent(node, destination);
   }
 
@@ -403,11 +404,25 @@ record Crossings(EditContext edit) {
 
   /** Returns whether this author has taken {@code node} to {@code key} without passing content. */
   private boolean hasArrivedInOrder(Node node, int[] key) {
-    return Regroupings.listCrossings(edit.nodes.getNode(node.placement.family()), node.id).stream()
-        .filter(crossing -> crossing.isMove() && edit.isByUndoingAuthor(crossing.id()))
-        .reduce((_, later) -> later)
+    return findLastMove(node, node.placement.family())
         .filter(last -> last.endsAt(key) || last.endsAt(node.placement.key()))
         .isPresent();
+  }
+
+  /**
+   * Returns whether this author's last crossing of {@code node} still ends at {@code destination}.
+   * An undo into a deleted parent writes no crossing.
+   */
+  private boolean hasUnrecordedReturn(Node node, Entry.Placement destination) {
+    return findLastMove(node, destination.family())
+        .filter(last -> last.endsAt(destination.key()))
+        .isPresent();
+  }
+
+  private Optional<Entry.Crossing> findLastMove(Node node, long family) {
+    return Regroupings.listCrossings(edit.nodes.getNode(family), node.id).stream()
+        .filter(crossing -> crossing.isMove() && edit.isByUndoingAuthor(crossing.id()))
+        .reduce((_, later) -> later);
   }
 
   private @Nullable CrossedGaps findPath(Node node, long family, int[] key) {
