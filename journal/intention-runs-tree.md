@@ -44,6 +44,14 @@ change an order, and `structure` 300049945 revives content.
 | `nesting` 21071997 | A redone outdent competes with a rejected move, and its undo changes nothing. | `changed_order` | A move |
 | `nesting` 8233810 | An undone outdent retires a rejected move, so a concurrent indent applies instead of being rejected. | The conflicts of the surrounding moves | A move |
 | `structure` 300044182 | Two authors split a section at one point, and each part is restored; one restore is undone. A step passes a concurrent insert. | **No** | A move |
-| `nesting` 300036201 | An undone outdent is redone after a substep was outdented into the same list. The steps pass that substep. | **No** | A move |
 
-No fix was attempted for the two silent ones.
+## The two silent seeds
+
+**`nesting` 300036201 is fixed.** An outdent was undone into a deleted parent, and redone after a substep had been outdented into the same list.
+That undo writes no crossing, as `findPath` needs a visible parent, so `hasArrivedInOrder` was false and the redo passed the substep.
+`wouldReorder` now also applies if the author's last crossing still ends at the destination, and the redo is skipped.
+3,000 live histories of each workload from 200,000,000 have no violation with it. The runs of 50,000 were not repeated.
+
+**`structure` 300044182 is still silent,** the only one of 100,000 live `structure` histories. It was replayed, but no fix was built.
+B and C split at one point, and C inserts a step before its part. B's part is deleted; A restores it, while B restores C's part and undoes that.
+After the merge, C's part has the children and precedes the insert. It probably takes the position of A's restore, whose author had not seen the insert; that is not confirmed.
