@@ -360,6 +360,7 @@ paths:
         All pages show the state of the first. The peer retains that for 10 minutes; if it has changed after that, a
         cursor is 409 `stale_cursor`.
       parameters:
+        - { name: authors, in: query, description: Reads the history to name them, schema: { type: boolean } }
         - { $ref: "#/components/parameters/Release" }
         - { $ref: "#/components/parameters/AsOf" }
         - { $ref: "#/components/parameters/SinceRelease" }
@@ -770,6 +771,51 @@ paths:
         "200":
           description: Success
           content: { application/json: { schema: { $ref: "#/components/schemas/CommentReceipt" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/release-withdrawals:
+    post:
+      operationId: withdrawRelease
+      summary: Sign that nobody may work to a release, which stays readable
+      parameters:
+        - { $ref: "#/components/parameters/IdempotencyKey" }
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/WithdrawalRequest" } } }
+      responses:
+        "200":
+          description: Success
+          content: { application/json: { schema: { $ref: "#/components/schemas/CommentReceipt" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/check:
+    get:
+      operationId: checkManual
+      summary: What should be settled before a release
+      responses:
+        "200":
+          description: Success
+          content: { application/json: { schema: { $ref: "#/components/schemas/Check" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/audit:
+    get:
+      operationId: exportAudit
+      summary: Who changed, approved and released what
+      description: >-
+        docs/approvals.md describes the lines.
+      responses:
+        "200":
+          description: Success
+          content: { application/x-ndjson: { schema: { type: string } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/nodes/{id}/referrers:
+    get:
+      operationId: listReferrers
+      summary: The sections that refer to a subtree from outside it, or reuse from it
+      parameters:
+        - { $ref: "#/components/parameters/Id" }
+      responses:
+        "200":
+          description: Success
+          content: { application/json: { schema: { $ref: "#/components/schemas/Referrers" } } }
         default: { $ref: "#/components/responses/Error" }
   /api/v1/people:
     get:
@@ -1443,6 +1489,7 @@ components:
       properties:
         name: { type: string, minLength: 1, maxLength: 100 }
         author: { type: string }
+        passphrase: { type: string, description: "The publisher's, in a manual with people" }
     Release:
       type: object
       required: [id, name, author, timeMillis, version, sha256, conflictCount]
@@ -1468,6 +1515,9 @@ components:
       required: [isAmbiguous, isAvailable]
       properties:
         isAmbiguous: { type: boolean, description: "Another release got the same name concurrently, so only the id names this one" }
+        signer: { type: [string, "null"], description: Null without a valid signature }
+        withdrawal: { $ref: "#/components/schemas/Withdrawal" }
+        hasDisputedWithdrawal: { type: boolean, description: "Its signer was demoted or cancelled meanwhile, so it has no effect" }
         isAvailable: { type: boolean, description: This peer has the history that it needs to read the release }
     Releases:
       type: object
@@ -1760,6 +1810,7 @@ components:
         afterMarks: { type: array, items: { $ref: "#/components/schemas/Mark" } }
         printedBefore: { type: string, description: "With `printedAfter`, the text with its footnotes, references and other generated words, if it has any" }
         printedAfter: { type: string }
+        authors: { type: array, items: { type: string }, description: "In a comparison with `authors=true`, those who edited the node since the baseline" }
         location: { $ref: "#/components/schemas/Location" }
         source: { $ref: "#/components/schemas/Location" }
     EditPage:
@@ -2137,6 +2188,33 @@ components:
         items: { type: array, items: { $ref: "#/components/schemas/QueuedSection" } }
         totalCount: { type: integer }
         next: { type: [string, "null"] }
+    WithdrawalRequest:
+      type: object
+      required: [release, reason, passphrase]
+      properties: { release: { type: string, description: Its name or id }, reason: { type: string }, passphrase: { type: string } }
+    Withdrawal:
+      type: object
+      required: [author, timeMillis, reason]
+      properties: { author: { type: string }, timeMillis: { type: integer, format: int64 }, reason: { type: string } }
+    Finding:
+      type: object
+      required: [node, text, section]
+      properties: { node: { type: string }, text: { type: string }, section: { $ref: "#/components/schemas/Summary" } }
+    FindingGroup:
+      type: object
+      required: [kind, count, items]
+      properties:
+        kind: { enum: [broken_reference, missing_picture, missing_part, empty_warning, open_conflict, open_comment, unapproved_section] }
+        count: { type: integer }
+        items: { type: array, items: { $ref: "#/components/schemas/Finding" }, description: The first 200 }
+    Check:
+      type: object
+      required: [groups]
+      properties: { groups: { type: array, items: { $ref: "#/components/schemas/FindingGroup" } } }
+    Referrers:
+      type: object
+      required: [items, totalCount]
+      properties: { items: { type: array, items: { $ref: "#/components/schemas/Summary" }, description: The first 100 }, totalCount: { type: integer } }
     RevocationRequest:
       type: object
       required: [adminKey, devices, lostSince]

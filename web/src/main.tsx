@@ -22,7 +22,11 @@ const container = document.getElementById("app")!;
 function storeLinkParameters(): boolean {
   const token = consumeFragmentParameter("token");
   if (token !== null) preferences.token.value = token;
-  if (consumeFragmentParameter("guide") !== null) preferences.guideStep.value = "0";
+  const demoKey = consumeFragmentParameter("guide");
+  if (demoKey !== null) {
+    preferences.demoKey.value = demoKey;
+    preferences.guideStep.value = "0";
+  }
   return token !== null;
 }
 

@@ -77,3 +77,16 @@ export interface QueuedSection {
   location: NodeLocation;
   requests: Message[];
 }
+
+export interface FindingGroup {
+  kind:
+    | "broken_reference"
+    | "missing_picture"
+    | "missing_part"
+    | "empty_warning"
+    | "open_conflict"
+    | "open_comment"
+    | "unapproved_section";
+  count: number;
+  items: { node: NodeId; text: string; section: NodeSummary }[];
+}

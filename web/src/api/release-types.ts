@@ -13,6 +13,10 @@ export interface Release {
   isAmbiguous: boolean;
   /** This peer has the history that it needs to show the release. */
   isAvailable: boolean;
+  /** Null without a valid signature. */
+  signer: string | null;
+  withdrawal?: { author: string; timeMillis: number; reason: string };
+  hasDisputedWithdrawal: boolean;
 }
 
 /** A state of the manual, as query parameters. `asOf` is a local date and time, or "now". */

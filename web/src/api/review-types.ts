@@ -27,6 +27,8 @@ export interface Change {
   /** The two texts with their footnotes, references and other generated words. */
   printedBefore?: string;
   printedAfter?: string;
+  /** Only a comparison has them. */
+  authors?: string[];
   location?: NodeLocation;
   /** The former parent, the node that it was split from, or the one that it was joined to. */
   source?: NodeLocation;

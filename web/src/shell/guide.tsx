@@ -1,4 +1,5 @@
 import { useEffect } from "preact/hooks";
+import type { PeopleReply } from "../api/people-types";
 import { preferences } from "./state/preferences";
 import { IconButton } from "./widgets/icon";
 import type { Workspace } from "./state/workspace";
@@ -16,6 +17,53 @@ const TOUR_SECTION = "Fuel injectors";
 /** A step in it, which takes the caret: concurrent typing in a title would be a conflict. */
 const TOUR_TEXT = "Draw the injector";
 
+const SAMPLE_PASSPHRASE = "keel demo";
+const SAMPLE_PEOPLE = { "Ben Holm": ["approver", "publisher"], "Ada Berg": ["author"] };
+
+async function openTourSection({ api, navigation }: Workspace): Promise<void> {
+  const [hit] = (await api.searchManual(`"${TOUR_TEXT}"`, 1)).items;
+  if (hit) navigation.navigateTo(hit.id, true);
+}
+
+/** Enrols them on this computer. The last stays signed in. */
+async function addSamplePeople(workspace: Workspace): Promise<void> {
+  await workspace.page?.waitUntilSaved();
+  for (const [name, roles] of Object.entries(SAMPLE_PEOPLE)) {
+    const body = { name, roles, adminKey: preferences.demoKey.value };
+    const { code } = await workspace.api.requestJson<{ code: string }>("POST", "/people", { body });
+    await workspace.account.signIn("/enrolments", { code, passphrase: SAMPLE_PASSPHRASE });
+  }
+  await openTourSection(workspace);
+  workspace.panel.value = "approvals";
+}
+
+async function switchPerson(workspace: Workspace, name: string): Promise<void> {
+  const { items } = await workspace.api.requestJson<PeopleReply>("GET", "/people");
+  const person = items.find((each) => each.name === name)?.id;
+  await workspace.account.signIn("/sign-in", { person, passphrase: SAMPLE_PASSPHRASE });
+  workspace.panel.value = "approvals";
+}
+
+/** They need the administrator key. */
+const APPROVAL_STEPS: Step[] = [
+  {
+    title: "Add people",
+    text: "With people, every edit needs a sign-in and names its verified author. This adds an author and an approver for good, and signs you in as the author, Ada.",
+    action: { label: "Add sample people", run: addSamplePeople },
+    isDone: ({ account }) => account.name.value === "Ada Berg" && account.hasRole("author"),
+  },
+  {
+    title: "Approve",
+    text: `Press “Request approval” in the panel. Then sign in as the approver, Ben, and press “Approve”. The passphrase is “${SAMPLE_PASSPHRASE}”.`,
+    action: { label: "Sign in as Ben", run: (workspace) => switchPerson(workspace, "Ben Holm") },
+  },
+  {
+    title: "Change what was approved",
+    text: "Sign in as Ada and change a number. Every window now says “Changed since approval”, and the panel shows what changed and who did it.",
+    action: { label: "Sign in as Ada", run: (workspace) => switchPerson(workspace, "Ada Berg") },
+  },
+];
+
 const STEPS: Step[] = [
   {
     title: "Meet a colleague",
@@ -25,13 +73,7 @@ const STEPS: Step[] = [
   {
     title: "Type together",
     text: `Open “${TOUR_SECTION}” in both windows and type in its steps. Each window shows the other's cursor and text at once.`,
-    action: {
-      label: "Open the section",
-      async run({ api, navigation }) {
-        const [hit] = (await api.searchManual(`"${TOUR_TEXT}"`, 1)).items;
-        if (hit) navigation.navigateTo(hit.id, true);
-      },
-    },
+    action: { label: "Open the section", run: openTourSection },
   },
   {
     title: "Leave the network",
@@ -56,11 +98,13 @@ const STEPS: Step[] = [
 
 /** The tour that the first link of `keel demo` starts. */
 export function Guide({ workspace }: { workspace: Workspace }) {
-  const { guideStep } = preferences;
+  const { guideStep, demoKey } = preferences;
+  const steps = demoKey.value === "" ? STEPS : [...STEPS, ...APPROVAL_STEPS];
+  const endTour = () => (guideStep.value = demoKey.value = "");
   const index = Number.parseInt(guideStep.value);
-  const step = STEPS[index];
-  const isLast = index === STEPS.length - 1;
-  const advance = () => (guideStep.value = isLast ? "" : String(index + 1));
+  const step = steps[index];
+  const isLast = index === steps.length - 1;
+  const advance = () => (isLast ? endTour() : (guideStep.value = String(index + 1)));
   const isDone = step?.isDone?.(workspace) ?? false;
   useEffect(() => {
     if (isDone) advance();
@@ -72,7 +116,7 @@ export function Guide({ workspace }: { workspace: Workspace }) {
       <div aria-live="polite">
         <strong>{step.title}</strong>{" "}
         <span class="detail">
-          Step {index + 1} of {STEPS.length}
+          Step {index + 1} of {steps.length}
         </span>
         <p>{step.text}</p>
       </div>
@@ -89,7 +133,7 @@ export function Guide({ workspace }: { workspace: Workspace }) {
           {isLast ? "Finish" : "Next"}
         </button>
       )}
-      <IconButton icon="close" label="End the tour" onClick={() => (guideStep.value = "")} />
+      <IconButton icon="close" label="End the tour" onClick={endTour} />
     </section>
   );
 }

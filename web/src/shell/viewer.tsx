@@ -37,7 +37,7 @@ function ViewerBar({ workspace, view, releases }: ViewerProps & { releases: Rele
     <header class="top-bar viewer-bar">
       <button class="button" onClick={() => viewer.openView(null)}>
         <Icon name="back" />
-        Back to editing
+        {workspace.account.canEdit.value ? "Back to editing" : "Show the draft"}
       </button>
       <Search
         key={stateKey}
@@ -144,6 +144,10 @@ export function Viewer({ workspace, view }: ViewerProps) {
             <Icon name={view.state.release ? "tag" : "clock"} />
             <strong>{title}</strong>
             <span class="badge">read only</span>
+            {workspace.account.state.value?.isRequired &&
+              releases.find(({ id }) => id === view.state.release)?.signer === null && (
+                <span class="badge warning">unsigned</span>
+              )}
             {reply?.isDateAmbiguous && (
               <span>
                 The computers’ clocks disagree about this date, so this may have later edits or lack

@@ -17,7 +17,7 @@ async function replaceTorque(page: Page, torque: string) {
 }
 
 async function submitSigned(page: Page, label: string) {
-  await page.getByLabel("Your passphrase").fill(PASSPHRASE);
+  await page.getByRole("dialog").getByLabel("Your passphrase").fill(PASSPHRASE);
   await page.getByRole("dialog").getByRole("button", { name: label, exact: true }).click();
 }
 
@@ -74,9 +74,13 @@ test("a change is commented on, corrected, approved and released, and an offline
 
   const releases = await openPanel(ben, "Releases");
   await releases.getByLabel("Name the manual as it stands").fill("Revision B");
+  await releases.getByLabel("Your passphrase").fill(PASSPHRASE);
   await releases.getByRole("button", { name: "Issue release" }).click();
+  await expect(ben.getByRole("dialog")).toContainText("7 unapproved sections");
   await ben.getByRole("button", { name: "Issue it" }).click();
-  await expect(releases.getByRole("article", { name: "Revision B" })).toBeVisible();
+  await expect(releases.getByRole("article", { name: "Revision B" })).toContainText(
+    "signed by Ben",
+  );
 
   await expect(getStatus(cy)).toHaveText("Draft");
   await peers[2]!.api.setOnline(true);
@@ -92,4 +96,33 @@ test("a change is commented on, corrected, approved and released, and an offline
   await expect(
     ben.locator("#viewer-sheet").getByText("Torque to 56 Nm.", { exact: true }),
   ).toBeVisible();
+
+  const reader = await openEditor(peers[2]!, null, node);
+  await expect(reader.getByRole("main", { name: "Revision B" })).toContainText("Torque to 56 Nm.");
+  await ben.getByRole("button", { name: "Show the draft" }).click();
+  await ben.getByRole("button", { name: "Withdraw…" }).click();
+  await ben.getByLabel("Reason").fill("Lacks the oiling");
+  await submitSigned(ben, "Withdraw");
+  await expect(reader.getByRole("main", { name: "WITHDRAWN: Revision B" })).toBeVisible();
+});
+
+test("the deletion of a referenced section says where it is used", async ({
+  startPeers,
+  openEditor,
+}) => {
+  const [peer] = await startPeers(SMALL_MANUAL, 1);
+  const [target, parent] = [await peer.findNodeId("Deck"), await peer.findNodeId("Plating")];
+  const node = { type: "xref", attributes: { "keel-target": target } };
+  await peer.api.submitEdit("Ada", [{ op: "insert", parent, node }], "reference");
+  const page = await openEditor(peer, "Ada");
+
+  await getRow(page, "3 Deck").click();
+  await page.keyboard.press("Delete");
+  await expect(page.getByRole("dialog")).toContainText("It is used in “1.1 Plating”");
+  await page.getByRole("button", { name: "Delete", exact: true }).click();
+  await expect(getRow(page, "3 Deck")).toBeHidden();
+
+  const releases = await openPanel(page, "Releases");
+  await releases.getByRole("button", { name: "Check the manual" }).click();
+  await expect(releases.getByRole("region", { name: "Check" })).toContainText("1 broken reference");
 });

@@ -68,3 +68,37 @@ test("in keel demo, a conflict is made and resolved by keyboard alone", async ({
     await exited;
   }
 });
+
+test("the tour of keel demo shows an approval and a change since", async ({ page }) => {
+  const demo = spawnKeel("demo", "--peers", "1");
+  const exited = once(demo, "exit");
+  try {
+    for await (const line of createInterface(demo.stdout)) {
+      const url = /http:\S+/.exec(line)?.[0];
+      if (url && (await page.goto(url))) break;
+    }
+    await page.getByRole("textbox", { name: "Your name" }).fill("Visitor");
+    await page.keyboard.press("Enter");
+    await page.evaluate(() => localStorage.setItem("keel.guideStep", "6"));
+    await page.reload();
+    const pressButton = (name: string) => page.getByRole("button", { name, exact: true }).click();
+    await pressButton("Add sample people");
+    await pressButton("Request approval…");
+    await pressButton("Send request");
+    await pressButton("Sign in as Ben");
+    await pressButton("Approve…");
+    await page.getByLabel("Your passphrase").fill("keel demo");
+    await pressButton("Approve");
+    await expect(page.getByTestId("approval-status")).toHaveText("Approved");
+    await pressButton("Next");
+    await pressButton("Sign in as Ada");
+    await expect(page.getByRole("button", { name: "Sign out (Ada Berg)" })).toBeVisible();
+    await changeTorque(page, "64");
+    await expect(page.getByTestId("approval-status")).toHaveText("Changed since approval");
+    await expect(page.getByRole("complementary").locator("ins").first()).toHaveText("64");
+  } finally {
+    demo.stdout.resume();
+    demo.kill("SIGTERM");
+    await exited;
+  }
+});

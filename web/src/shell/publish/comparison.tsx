@@ -25,6 +25,7 @@ export function Comparison({ workspace, view, title, section, onOpen }: Comparis
     ...createStateQuery(view.state, view.baseline),
     node: scope?.id,
     cursor: cursors.at(-1),
+    authors: true,
     limit: PAGE_SIZE,
   });
   const page = result.value;

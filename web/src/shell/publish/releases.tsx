@@ -1,8 +1,13 @@
 import { useState } from "preact/hooks";
+import type { FindingGroup } from "../../api/control-types";
+import { TextArea } from "../control/comments";
+import { RequestForm, SecretField } from "../people/request-form";
+import { saveFile } from "../widgets/save-file";
 import { PRESENT_STATE, type ManualState, type Release } from "../../api/release-types";
-import { EmptyState, QueryStatus } from "../widgets/parts";
-import { describeError, formatCount, formatOrigin } from "../state/wording";
+import { ActionButton, EmptyState, QueryStatus } from "../widgets/parts";
+import { describeError, formatCount, formatOrigin, formatTime } from "../state/wording";
 import type { Workspace } from "../state/workspace";
+import { checkManual, Findings, formatFindings } from "./findings";
 import { useReleases } from "./states";
 
 function openState(workspace: Workspace, state: ManualState, baseline: ManualState | null): void {
@@ -14,19 +19,22 @@ function openState(workspace: Workspace, state: ManualState, baseline: ManualSta
 async function confirmRelease(
   workspace: Workspace,
   name: string,
+  findings: FindingGroup[],
   count = workspace.conflictCount.value,
 ): Promise<boolean> {
   const isAlone = workspace.status.value.connectedPeerCount === 0;
+  const others = findings.filter(({ kind }) => kind !== "open_conflict").map(formatFindings);
   const sentences = [
     count > 0 &&
       `The manual has ${formatCount(count, "open conflict")}, which the release will show and print.`,
+    others.length > 0 && `The check found ${others.join(", ")}; the panel lists them.`,
     isAlone && "This computer is not connected, so it may lack your colleagues’ latest edits.",
-    "A release cannot be changed, renamed or withdrawn.",
+    `A release cannot be changed${workspace.account.state.value?.isRequired ? " or renamed" : ", renamed or withdrawn"}.`,
   ];
   const isConfirmed = await workspace.feedback.requestConfirmation({
     title: `Issue “${name}”${count > 0 ? " with open conflicts" : ""}?`,
     message: sentences.filter(Boolean).join(" "),
-    confirmLabel: count > 0 ? "Issue it anyway" : "Issue it",
+    confirmLabel: count + others.length > 0 ? "Issue it anyway" : "Issue it",
   });
   if (!isConfirmed) return false;
   const options = { query: { exact: true } };
@@ -35,7 +43,7 @@ async function confirmRelease(
     "/conflicts/count",
     options,
   );
-  return current.count <= count || confirmRelease(workspace, name, current.count);
+  return current.count <= count || confirmRelease(workspace, name, findings, current.count);
 }
 
 function ReleaseForm({ workspace }: { workspace: Workspace }) {
@@ -43,16 +51,28 @@ function ReleaseForm({ workspace }: { workspace: Workspace }) {
   const [isBusy, setBusy] = useState(false);
   const [error, setError] = useState("");
 
+  const [passphrase, setPassphrase] = useState("");
+  const [findings, setFindings] = useState<FindingGroup[]>();
+  const isSigned = workspace.account.hasRole("publisher");
+
+  async function runCheck() {
+    setFindings(undefined);
+    const groups = await checkManual(workspace);
+    setFindings(groups);
+    return groups;
+  }
+
   async function issueRelease() {
-    if (!(await confirmRelease(workspace, name.trim()))) return;
+    if (!(await confirmRelease(workspace, name.trim(), await runCheck()))) return;
     if (workspace.saveState.value.unsavedCount > 0) {
       return setError("Your latest changes are not saved yet. Issue the release once they are.");
     }
-    const body = { name, author: workspace.account.name.value };
+    const body = { name, author: workspace.account.name.value, ...(isSigned && { passphrase }) };
     // An automatic retry could release a later state than the one that the user confirmed.
     await workspace.api.requestJson("POST", "/releases", { body });
     workspace.savedEditCount.value++;
     setName("");
+    setFindings(undefined);
   }
 
   function handleSubmit(event: Event) {
@@ -61,28 +81,58 @@ function ReleaseForm({ workspace }: { workspace: Workspace }) {
     setBusy(true);
     void issueRelease()
       .catch((failure: unknown) => setError(describeError(failure)))
-      .finally(() => setBusy(false));
+      .finally(() => {
+        setBusy(false);
+        setPassphrase("");
+      });
   }
 
+  const saveAudit = async () =>
+    saveFile(await (await workspace.api.sendRequest("GET", "/audit")).blob(), "audit.jsonl");
+
   return (
-    <form class="inline-form" onSubmit={handleSubmit}>
-      <label class="form-field">
-        <span>Name the manual as it stands</span>
-        <input
-          class="text-field"
-          placeholder="Revision B"
-          value={name}
-          maxLength={100}
-          pattern=".*\S.*"
-          required
-          onInput={({ currentTarget }) => setName(currentTarget.value)}
-        />
-      </label>
-      <button class="button primary" disabled={isBusy}>
-        {isBusy ? "Issuing…" : "Issue release"}
-      </button>
-      {error && <QueryStatus result={{ error }} />}
-    </form>
+    <>
+      <form class="inline-form" onSubmit={handleSubmit}>
+        <label class="form-field">
+          <span>Name the manual as it stands</span>
+          <input
+            class="text-field"
+            placeholder="Revision B"
+            value={name}
+            maxLength={100}
+            pattern=".*\S.*"
+            required
+            onInput={({ currentTarget }) => setName(currentTarget.value)}
+          />
+        </label>
+        {isSigned && (
+          <label class="form-field">
+            <span>Your passphrase</span>
+            <input
+              class="text-field"
+              type="password"
+              autocomplete="off"
+              value={passphrase}
+              required
+              onInput={({ currentTarget }) => setPassphrase(currentTarget.value)}
+            />
+          </label>
+        )}
+        <button class="button primary" disabled={isBusy}>
+          {isBusy ? "Issuing…" : "Issue release"}
+        </button>
+        {error && <QueryStatus result={{ error }} />}
+      </form>
+      <div class="card-actions">
+        <ActionButton workspace={workspace} action={runCheck}>
+          Check the manual
+        </ActionButton>
+        <ActionButton workspace={workspace} action={saveAudit}>
+          Save the audit trail
+        </ActionButton>
+      </div>
+      {findings && <Findings workspace={workspace} groups={findings} />}
+    </>
   );
 }
 
@@ -109,6 +159,36 @@ function DateForm({ workspace }: { workspace: Workspace }) {
   );
 }
 
+function openWithdrawalDialog(workspace: Workspace, release: Release): void {
+  workspace.feedback.openDialog({
+    kind: "form",
+    title: `Withdraw “${release.name}”`,
+    renderContent: (onDone) => (
+      <RequestForm
+        submitLabel="Withdraw"
+        onCancel={onDone}
+        onSubmit={async (getField) => {
+          const body = {
+            release: release.id,
+            reason: getField("reason"),
+            passphrase: getField("passphrase"),
+          };
+          await workspace.api.requestJson("POST", "/release-withdrawals", { body });
+          workspace.savedEditCount.value++;
+          onDone();
+        }}
+      >
+        <p>
+          It stays readable, and every view and printout says that it is withdrawn. That is
+          permanent.
+        </p>
+        <TextArea label="Reason" name="reason" isRequired />
+        <SecretField label="Your passphrase" name="passphrase" />
+      </RequestForm>
+    ),
+  });
+}
+
 function ReleaseCard(props: { workspace: Workspace; release: Release; previous?: Release }) {
   const { workspace, release, previous } = props;
   const state = { release: release.id };
@@ -127,6 +207,22 @@ function ReleaseCard(props: { workspace: Workspace; release: Release; previous?:
       <div class="detail" title={`SHA-256 of its export: ${release.sha256}`}>
         Version {release.version}
       </div>
+      {release.signer !== null ? (
+        <span class="badge success">signed by {release.signer}</span>
+      ) : (
+        workspace.account.state.value?.isRequired && <span class="badge warning">unsigned</span>
+      )}
+      {release.withdrawal && (
+        <p class="query-error">
+          Withdrawn by {release.withdrawal.author}, {formatTime(release.withdrawal.timeMillis)}:{" "}
+          {release.withdrawal.reason}
+        </p>
+      )}
+      {release.hasDisputedWithdrawal && (
+        <p class="query-error">
+          A publisher withdrew it whose role or key was removed meanwhile, so that has no effect.
+        </p>
+      )}
       {release.conflictCount > 0 && (
         <span class="badge warning">{formatCount(release.conflictCount, "open conflict")}</span>
       )}
@@ -159,6 +255,13 @@ function ReleaseCard(props: { workspace: Workspace; release: Release; previous?:
           Changes since
         </button>
       </fieldset>
+      {workspace.account.hasRole("publisher") && !release.withdrawal && (
+        <div class="card-actions">
+          <button class="button" onClick={() => openWithdrawalDialog(workspace, release)}>
+            Withdraw…
+          </button>
+        </div>
+      )}
     </article>
   );
 }

@@ -23,7 +23,8 @@ export function formatState(state: ManualState, releases: readonly Release[]): s
   }
   const release = releases.find(({ id }) => id === state.release);
   if (!release) return "Release";
-  return release.isAmbiguous ? `${release.name} (${formatOrigin(release)})` : release.name;
+  const name = release.isAmbiguous ? `${release.name} (${formatOrigin(release)})` : release.name;
+  return release.withdrawal ? `WITHDRAWN: ${name}` : name;
 }
 
 export const formatStateKey = (state: ManualState | null) => state?.release ?? state?.asOf ?? "";

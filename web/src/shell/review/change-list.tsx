@@ -6,7 +6,7 @@ import { flattenScripts } from "../../page/clipboard/scripts";
 import { PICTURE_TAG } from "../../page/pictures/element";
 import { diffWords } from "../../common/word-diff";
 import { formatPath } from "../widgets/search";
-import { describeType, formatTitle } from "../state/wording";
+import { describeType, formatAuthor, formatTitle } from "../state/wording";
 import type { Workspace } from "../state/workspace";
 
 const CONTEXT_LENGTH = 40;
@@ -89,7 +89,10 @@ interface ChangeListProps<Item extends Change> {
 export function ChangeList<Item extends Change>(props: ChangeListProps<Item>) {
   const {
     onOpen = (node: NodeId) => props.workspace.navigation.navigateTo(node),
-    renderDetail = ({ location }: Item) => location && formatPath(location, 1),
+    renderDetail = ({ location, authors = [] }: Item) =>
+      [location && formatPath(location, 1), ...authors.map(formatAuthor)]
+        .filter(Boolean)
+        .join(" · "),
   } = props;
   return (
     <ul class="change-list">

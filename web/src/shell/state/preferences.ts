@@ -18,6 +18,8 @@ export const preferences = {
   personalToken: createStoredSignal(PERSONAL_TOKEN_KEY),
   name: createStoredSignal("keel.name"),
   guideStep: createStoredSignal("keel.guideStep"),
+  /** The administrator key of `keel demo`, until its tour ends. */
+  demoKey: createStoredSignal("keel.demoKey"),
   outlineWidth: createStoredSignal("keel.outlineWidth"),
   lastSection: createStoredSignal("keel.lastSection"),
   /** Set from a return until the changes are marked as read; the peer forgets a period when it restarts. */

@@ -2,7 +2,7 @@ import { computed, effect, signal } from "@preact/signals";
 import { ApiError, createRandomKey, type ApiClient } from "../../api/client";
 import { EventStream } from "../../api/events";
 import type { EditReply, NodeId, NodeSummary, Operation, PeerStatus } from "../../api/types";
-import { PRESENT_STATE } from "../../api/release-types";
+import { PRESENT_STATE, type Release } from "../../api/release-types";
 import {
   measureDeletion,
   MIN_CONFIRMED_NODE_COUNT,
@@ -27,6 +27,7 @@ export interface ConflictFilter {
   scope?: NodeSummary;
 }
 
+const MAX_NAMED_REFERRER_COUNT = 5;
 const CONFLICT_INTERVAL_MILLIS = 1500;
 
 export type PanelName =
@@ -110,6 +111,10 @@ export class Workspace {
       const { unsavedCount } = (isExpired ? this.shellSaveState : this.saveState).value;
       if (unsavedCount > 0) event.preventDefault();
     });
+    const hasAccountState = computed(() => this.account.state.value !== undefined);
+    hasAccountState.subscribe(
+      (value) => value && this.feedback.runAction(() => this.openLatestRelease()),
+    );
     const needsName = computed(
       () => this.account.state.value?.isRequired === false && this.account.name.value === "",
     );
@@ -245,14 +250,31 @@ export class Workspace {
     this.feedback.openDialog({ kind: "holders", edit, subject });
   }
 
-  /** Returns whether `root`, or else the selection, may be deleted. If it is large, asks the user. */
+  /** Returns whether `root`, or else the selection, may be deleted. If it is large or referenced, asks the user. */
   async confirmDeletion(size: DeletionSize, root?: NodeSummary): Promise<boolean> {
-    if (size.nodeCount < MIN_CONFIRMED_NODE_COUNT) return true;
+    const uses = root ? await this.describeReferrers(root.id) : "";
+    if (size.nodeCount < MIN_CONFIRMED_NODE_COUNT && !uses) return true;
     return this.feedback.requestConfirmation({
       title: root ? `Delete “${formatTitle(root)}”?` : "Delete the selection?",
-      message: `It holds ${formatCount(size.nodeCount - (root ? 1 : 0), "item")} with ${formatCount(size.wordCount, "word")}. They move to the memory area on every computer, and can be restored from there.`,
+      message: `${uses}It holds ${formatCount(size.nodeCount - (root ? 1 : 0), "item")} with ${formatCount(size.wordCount, "word")}. They move to the memory area on every computer, and can be restored from there.`,
       confirmLabel: "Delete",
     });
+  }
+
+  /** Returns a sentence, or "" if nothing outside `root` refers to it. */
+  private async describeReferrers(root: NodeId): Promise<string> {
+    const { items, totalCount } = await retryUntilAnswered(() =>
+      this.api.requestJson<{ items: NodeSummary[]; totalCount: number }>(
+        "GET",
+        `/nodes/${root}/referrers`,
+      ),
+    );
+    const titles = items.slice(0, MAX_NAMED_REFERRER_COUNT).map((item) => `“${formatTitle(item)}”`);
+    if (totalCount > titles.length)
+      titles.push(`and ${formatCount(totalCount - titles.length, "other section")}`);
+    return totalCount === 0
+      ? ""
+      : `It is used in ${titles.join(", ")}, where the references will break. `;
   }
 
   togglePanel(name: PanelName): void {
@@ -277,6 +299,18 @@ export class Workspace {
     if (isSecureContext) await navigator.clipboard.writeText(link);
     const message = isSecureContext ? "Link copied. It keeps working if the section moves." : link;
     this.feedback.showNotice({ message, key: "link", isPersistent: !isSecureContext });
+  }
+
+  /** Whoever only reads starts on the latest release in force, a signed one if there is any. */
+  private async openLatestRelease(): Promise<void> {
+    const { isRequired, person } = this.account.state.value!;
+    if (!isRequired || person?.roles.some((role) => role !== "reader")) return;
+    const { items } = await this.api.requestJson<{ items: Release[] }>("GET", "/releases");
+    const inForce = items.filter(({ withdrawal }) => !withdrawal);
+    const latest = inForce.findLast(({ signer }) => signer !== null) ?? inForce.at(-1);
+    if (!latest || this.viewer.view.value) return;
+    const node = new URLSearchParams(location.hash.slice(1)).get("node") ?? "root";
+    this.viewer.openView({ state: { release: latest.id }, baseline: null, node });
   }
 
   private createPageHost(): PageHost {

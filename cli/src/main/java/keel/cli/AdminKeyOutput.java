@@ -41,8 +41,7 @@ final class AdminKeyOutput {
     createPrivateFile(keyFile);
     try {
       // The key is durable first, so that no manual exists without it.
-      Files.write(keyFile, (key.encode() + "\n").getBytes(US_ASCII), WRITE, SYNC);
-      Disk.syncParentDirectory(keyFile);
+      writeKey(keyFile, key);
       int nodeCount = Manuals.createManual(dataDirectory, manual, key);
       System.err.println("Wrote the administrator key to " + keyFile);
       System.err.println(ADVICE);
@@ -55,7 +54,13 @@ final class AdminKeyOutput {
     }
   }
 
-  private static void createPrivateFile(Path file) throws IOException {
+  /** {@code file} exists. */
+  static void writeKey(Path file, AdminKey key) throws IOException {
+    Files.write(file, (key.encode() + "\n").getBytes(US_ASCII), WRITE, SYNC);
+    Disk.syncParentDirectory(file);
+  }
+
+  static void createPrivateFile(Path file) throws IOException {
     if (file.getFileSystem().supportedFileAttributeViews().contains("posix")) {
       Files.createFile(
           file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));

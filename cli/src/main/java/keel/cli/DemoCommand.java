@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import keel.peer.Endpoint;
 import keel.peer.Manuals;
+import keel.peer.access.AdminKey;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -21,6 +22,8 @@ import picocli.CommandLine.Spec;
       "The peers use loopback only and never multicast."
     })
 final class DemoCommand implements Callable<Integer> {
+  private static final String KEY_FILE_NAME = "admin.key";
+
   @Spec CommandSpec command;
 
   @Option(
@@ -45,7 +48,11 @@ final class DemoCommand implements Callable<Integer> {
       Runtime.getRuntime()
           .addShutdownHook(new Thread(() -> stopDemo(cluster, directory), "keel-shutdown"));
       if (cluster.findPeerWithManual() < 0) {
-        Manuals.createManual(layout.getDataDirectory(0), SampleManual.readManual());
+        AdminKey key = AdminKey.generate();
+        Files.createDirectories(directory);
+        AdminKeyOutput.createPrivateFile(directory.resolve(KEY_FILE_NAME));
+        AdminKeyOutput.writeKey(directory.resolve(KEY_FILE_NAME), key);
+        Manuals.createManual(layout.getDataDirectory(0), SampleManual.readManual(), key);
       }
       printInstructions(directory, cluster.startPeers(null));
       cluster.awaitTermination();
@@ -53,16 +60,23 @@ final class DemoCommand implements Callable<Integer> {
     return ExitCode.OK;
   }
 
-  private void printInstructions(Path directory, List<Endpoint> endpoints) {
+  private void printInstructions(Path directory, List<Endpoint> endpoints) throws IOException {
+    Path keyFile = directory.resolve(KEY_FILE_NAME);
+    // The tour adds its sample people with that key.
+    String guide =
+        "&guide"
+            + (Files.exists(keyFile)
+                ? "=" + PeerQuery.encodeValue(Files.readString(keyFile).strip())
+                : "");
     System.out.println("Each of these peers holds its own copy of a ferry's maintenance manual:");
     System.out.println();
     for (int index = 0; index < endpoints.size(); index++) {
-      String url = endpoints.get(index).editorUrl() + (index == 0 ? "&guide" : "");
+      String url = endpoints.get(index).editorUrl() + (index == 0 ? guide : "");
       System.out.println("  peer-" + index + "  " + url);
     }
     System.out.println();
     System.out.println("Open the first link in a browser; it starts a short guided tour.");
-    System.out.println("Their data is in " + directory + ".");
+    System.out.println("Their data and the administrator key are in " + directory + ".");
     System.out.println(
         persistentDirectory == null
             ? "Ctrl-C stops the peers and deletes the data; --data DIR keeps it."

@@ -10,8 +10,17 @@ import keel.peer.http.JsonFields;
 /** Sends the requests for people and sign-in to the running peer of {@code dataDirectory}. */
 record PeopleClient(Path dataDirectory) {
   JsonValues listPeople() throws IOException {
+    return readReply("/people");
+  }
+
+  /** Returns whether KEEL_TOKEN is that of a person. */
+  boolean isSignedIn() throws IOException {
+    return System.getenv("KEEL_TOKEN") != null && readReply("/sign-in").hasValue("/person/id");
+  }
+
+  private JsonValues readReply(String path) throws IOException {
     List<JsonValues> replies = new ArrayList<>();
-    PeerQuery.queryRunningPeer(dataDirectory, "/people", body -> replies.add(new JsonValues(body)));
+    PeerQuery.queryRunningPeer(dataDirectory, path, body -> replies.add(new JsonValues(body)));
     return replies.getFirst();
   }
 

@@ -5,15 +5,17 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import keel.core.DocumentView;
 import keel.formats.presentation.ManualTree;
 import keel.formats.presentation.Presenter;
 import keel.formats.presentation.TargetIndex;
 import keel.peer.api.context.Paging;
+import keel.peer.api.release.ComparisonAuthors;
 import keel.peer.api.release.ComparisonListing;
 import keel.peer.api.release.ComparisonPage;
 import keel.peer.api.release.ReleaseJson;
+import keel.peer.control.EditAuthors;
 import keel.peer.http.JsonFields;
-import keel.peer.past.SelectedState;
 import keel.peer.past.StateReader;
 import keel.peer.past.StateSelector;
 import keel.peer.people.People;
@@ -47,11 +49,58 @@ final class ReleaseCommands {
     String name = "";
 
     @Mixin RecoveryCommands.AuthorOption author;
+    @Mixin PassphraseOption passphrase;
 
     @Override
     public Integer call() throws IOException {
+      String secret =
+          new PeopleClient(data.directory).isSignedIn() ? passphrase.readPassphrase(false) : null;
       return RecoveryCommands.postEdit(
-          data.directory, "/releases", author, json -> json.writeStringField("name", name));
+          data.directory,
+          "/releases",
+          author,
+          json -> {
+            json.writeStringField("name", name);
+            if (secret != null) {
+              json.writeStringField("passphrase", secret);
+            }
+          });
+    }
+  }
+
+  @Command(
+      name = "withdraw-release",
+      description = {
+        "Sign that nobody may work to a release.",
+        "It stays readable, and its exports say that it is withdrawn."
+      })
+  static final class Withdraw implements Callable<Integer> {
+    @Mixin DataOption data;
+    @Mixin PassphraseOption passphrase;
+
+    @Option(
+        names = "--reason",
+        required = true,
+        paramLabel = "TEXT",
+        description = "The reason, which is signed too.")
+    String reason = "";
+
+    @Parameters(paramLabel = "RELEASE", description = "Its name or id.")
+    String release = "";
+
+    @Override
+    public Integer call() throws IOException {
+      String secret = passphrase.readPassphrase(false);
+      byte[] body =
+          JsonFields.encodeObject(
+              json -> {
+                json.writeStringField("release", release);
+                json.writeStringField("reason", reason);
+                json.writeStringField("passphrase", secret);
+              });
+      PeerQuery.postRequest(
+          data.directory, "/release-withdrawals", body, RecoveryCommands::printJson);
+      return ExitCode.OK;
     }
   }
 
@@ -94,6 +143,9 @@ final class ReleaseCommands {
         description = "Continue after the page whose \"next\" this is.")
     String cursor = "";
 
+    @Option(names = "--authors", description = "Name who made each change.")
+    boolean namesAuthors;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
       StateSelector baseline = states.parseBaseline();
@@ -108,22 +160,28 @@ final class ReleaseCommands {
               + limit
               + PeerQuery.formatParameter("cursor", cursor)
               + PeerQuery.formatParameter("node", node)
+              + PeerQuery.formatParameter("authors", Boolean.toString(namesAuthors))
               + states.formatParameters(),
-          (json, reader, history, _) ->
-              new ComparisonPage(cursor, limit)
+          (json, reader, history, people) ->
+              new ComparisonPage(
+                      cursor,
+                      limit,
+                      namesAuthors
+                          ? new ComparisonAuthors(new EditAuthors(history.edits()), people)
+                          : null)
                   .writeFields(
                       json,
                       new ComparisonListing(
                           reader.openState(baseline, history),
                           reader.openState(states.parseState(), history),
                           node),
-                      Compare::createPresenter));
+                      state -> createPresenter(state.snapshot())));
     }
+  }
 
-    private static Presenter createPresenter(SelectedState state) {
-      TargetIndex targets = TargetIndex.build(state.snapshot());
-      return new Presenter(new ManualTree(state.snapshot()), () -> targets);
-    }
+  static Presenter createPresenter(DocumentView state) {
+    TargetIndex targets = TargetIndex.build(state);
+    return new Presenter(new ManualTree(state), () -> targets);
   }
 
   /** Writes a reply from the files of a stopped peer. */

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import keel.peer.access.StoredAccess;
+import keel.peer.control.SignatureCheck;
 import keel.peer.link.DeviceKey;
 import keel.peer.link.NettyTransport;
 import keel.peer.past.StateReader;
@@ -20,7 +21,7 @@ import picocli.CommandLine.Mixin;
 @Command(
     name = "verify",
     description = {
-      "Check the stored data and the tree's invariants.",
+      "Check the stored data, the tree's invariants and all signatures.",
       "It changes nothing, and exits with status 1 if it finds a problem. The peer may be running."
     })
 final class VerifyCommand implements Callable<Integer> {
@@ -29,7 +30,10 @@ final class VerifyCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     OldGenerationCollector.startThread();
-    VerificationReport report = new DataDirectory(data.directory).verify();
+    DataDirectory directory = new DataDirectory(data.directory);
+    VerificationReport report =
+        directory.verify(
+            state -> SignatureCheck.listProblems(directory.requireManifest().manualId(), state));
 
     List<String> problems = new ArrayList<>(report.problems());
     problems.addAll(new BlobStore(data.directory).verifyBlobs());

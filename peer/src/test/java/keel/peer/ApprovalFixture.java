@@ -55,7 +55,8 @@ abstract class ApprovalFixture extends PeopleFixture {
         target,
         token,
         "/nodes/" + node + "/decisions",
-        "{%s,'subsections':true,'reason':'Checked','verdict':'%s','hash':%s}".formatted(SIGNED, verdict, getReview(target, node).get("hash")));
+        "{%s,'subsections':true,'reason':'Checked','verdict':'%s','hash':%s}"
+            .formatted(SIGNED, verdict, getReview(target, node).get("hash")));
   }
 
   void approveSection(String node) throws Exception {

@@ -312,7 +312,10 @@ class OpenApiTest {
   }
 
   private static void callApprovalRoutes(OpenApiClient client, AdminKey key) throws Exception {
-    String grant = "{'name':'Cy','roles':['author','approver','publisher'],'scope':['root'],'adminKey':'" + key.encode() + "'}";
+    String grant =
+        "{'name':'Cy','roles':['author','approver','publisher'],'scope':['root'],'adminKey':'"
+            + key.encode()
+            + "'}";
     JsonNode code = client.callApi("POST /people", "", grant).get("code");
     String signer = "{'passphrase':'12345678'";
     client.token =
@@ -336,5 +339,15 @@ class OpenApiTest {
     submitEdit(client, "{'op':'relabel','node':'" + section + "','label':'Gaskets'}");
     client.callApi("GET /nodes/{id}/approval?subsections=true", section, null);
     client.callApi("POST /approval-statuses", "", "{'nodes':['root','" + section + "']}");
+    client.callApi("POST /release-withdrawals", "", signer + ",'release':'A','reason':'Wrong'}");
+    for (String route :
+        List.of(
+            "GET /releases",
+            "GET /check",
+            "GET /nodes/{id}/referrers",
+            "GET /comparison?sinceRelease=A&authors=true")) {
+      client.callApi(route, section, null);
+    }
+    assertThat(client.sendRequest("GET /api/v1/audit", "", null).status()).isEqualTo(200);
   }
 }

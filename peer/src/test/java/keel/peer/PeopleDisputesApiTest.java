@@ -119,7 +119,8 @@ class PeopleDisputesApiTest extends PeopleFixture {
       peer.sendPost("/enrolments", SIGNED.replace("}", ",'code':" + code.get("code") + "}"))
           .assertError(409, "access_refused", "no longer valid");
     }
-    postAs(peer, enrolPerson(peer, promotion), "/releases", "{'name':'A'}").getJson();
+    postAs(peer, enrolPerson(peer, promotion), "/releases", SIGNED.replace("}", ",'name':'A'}"))
+        .getJson();
   }
 
   @Test

@@ -300,7 +300,7 @@ public final class EditBuilder {
         edit.inverses, edit.sites, edit.getLatestId() + 1 - edit.getFirstId());
   }
 
-  /** The marker takes the edit's only id, so that id names both. */
+  /** The marker takes the edit's last id, so that id names both. */
   private void issueRelease(Operation.IssueRelease release, String author) {
     String name = readReleases().checkNewName(Arguments.checkText("name", release.name()));
     edit.insertEntry(

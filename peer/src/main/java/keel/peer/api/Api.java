@@ -82,7 +82,7 @@ public final class Api {
     router.addRoute(POST, "/exchange/imports", files::startImport);
     router.addRoute(GET, "/exchange/jobs/{id}", files::sendJob);
     ReviewApi.addRoutes(router, context, queries, new DataDirectory(dataDirectory));
-    ReleaseApi.addRoutes(router, context, queries);
+    ReleaseApi.addRoutes(router, context, queries, new DataDirectory(dataDirectory));
     PeopleApi.addRoutes(router, context, new DataDirectory(dataDirectory));
     ControlApi.addRoutes(router, context, queries, new DataDirectory(dataDirectory));
     EditorApi.addRoutes(router, context, queries);

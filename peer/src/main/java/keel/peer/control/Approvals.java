@@ -25,7 +25,6 @@ import keel.formats.approval.SectionContent;
 import keel.formats.approval.SectionReader;
 import keel.formats.presentation.ManualTree;
 import keel.peer.people.People;
-import keel.peer.people.Person;
 import org.jspecify.annotations.Nullable;
 
 /** The approval status of the sections of one state. It verifies signatures, so use a worker. */
@@ -107,7 +106,7 @@ public final class Approvals {
     }
     String origin =
         " by "
-            + getSignerName(approval)
+            + people.getIssuerName(approval.statement())
             + " on "
             + LocalDate.ofInstant(
                 Instant.ofEpochMilli(approval.statement().timeMillis()), ZoneOffset.UTC)
@@ -117,11 +116,6 @@ public final class Approvals {
       case UNCHECKED -> "Approval not yet checked";
       case DRAFT, CHANGED -> "CHANGED SINCE APPROVAL" + origin;
     };
-  }
-
-  public String getSignerName(Decision decision) {
-    Person signer = people.findIssuer(decision.statement());
-    return signer == null ? "" : signer.name();
   }
 
   /** Returns whether {@code decision} is valid, and its section is within its signer's scope. */

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param annotationId its edit has the {@link ApprovedContent}
  */
 public record Decision(String id, Id annotationId, Leaf leaf, Statement statement) {
-  private static final String KIND = "decision";
+  static final String KIND = "decision";
 
   /** The name is stored. */
   public enum Verdict {

@@ -34,7 +34,7 @@ public record SelectedState(
 
   private static final String AMBIGUITY_NOTICE = " (uncertain: the computers’ clocks disagree)";
 
-  static SelectedState fromRelease(PastState source, Release release) {
+  static SelectedState fromRelease(PastState source, Release release, String warning) {
     String time =
         TIME_FORMAT.format(Instant.ofEpochMilli(release.timeMillis()).atOffset(ZoneOffset.UTC));
     String name = Attribution.parse(release.encodedAuthor()).formatName();
@@ -43,7 +43,7 @@ public record SelectedState(
         source.createSnapshot(),
         source,
         release.name(),
-        release.name() + ", issued " + time + issuer,
+        warning + release.name() + ", issued " + time + issuer,
         /* isAmbiguous= */ false);
   }
 

@@ -24,6 +24,7 @@ import keel.formats.json.JsonReader;
 import keel.peer.control.Approvals;
 import keel.peer.http.HttpException;
 import keel.peer.people.People;
+import keel.peer.people.SignedReleases;
 import keel.storage.directory.DataDirectory;
 import keel.storage.disk.Disk;
 import keel.storage.past.DatedVersion;
@@ -82,8 +83,11 @@ public abstract class StateReader {
               ? openPresent(history)
               : new SelectedState(history.present(), null, "now", "", /* isAmbiguous= */ false);
       case StateSelector.Released(String reference) -> {
-        Release release = history.present().getReleases().getRelease(reference);
-        yield SelectedState.fromRelease(openRelease(release, history), release);
+        SignedReleases releases =
+            new SignedReleases(history.present().getReleases(), readPeople(history.present()));
+        Release release = releases.getRelease(reference);
+        yield SelectedState.fromRelease(
+            openRelease(release, history), release, releases.formatWarning(release));
       }
       case StateSelector.Dated(OffsetDateTime time) ->
           time.toInstant().isAfter(Instant.now()) ? openPresent(history) : openDated(time, history);

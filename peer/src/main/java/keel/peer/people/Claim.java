@@ -56,4 +56,11 @@ public sealed interface Claim {
 
   /** An approver's decisions, by the root of their hash tree. Each section stores its own leaf. */
   record Decisions(String rootHash) implements Personal {}
+
+  /** A publisher's signature of the release with these fields. */
+  record ReleaseSignature(String name, long timeMillis, long versionDigest, String sha256)
+      implements Personal {}
+
+  /** Says that nobody may work to {@code release}, which stays readable. */
+  record ReleaseWithdrawal(Id release, String reason) implements Personal {}
 }

@@ -11,6 +11,8 @@ final class ClaimCodec {
   private static final int CREDENTIAL = 1;
   private static final int CANCELLATION = 2;
   private static final int DECISIONS = 3;
+  private static final int RELEASE_SIGNATURE = 4;
+  private static final int RELEASE_WITHDRAWAL = 5;
 
   private ClaimCodec() {}
 
@@ -36,6 +38,18 @@ final class ClaimCodec {
       case Claim.Decisions decisions -> {
         writer.writeByte(DECISIONS);
         writer.writeString(decisions.rootHash());
+      }
+      case Claim.ReleaseSignature release -> {
+        writer.writeByte(RELEASE_SIGNATURE);
+        writer.writeString(release.name());
+        writer.writeLong(release.timeMillis());
+        writer.writeLong(release.versionDigest());
+        writer.writeString(release.sha256());
+      }
+      case Claim.ReleaseWithdrawal withdrawal -> {
+        writer.writeByte(RELEASE_WITHDRAWAL);
+        Encodings.writeId(writer, withdrawal.release());
+        writer.writeString(withdrawal.reason());
       }
       case Claim.Cancellation cancellation -> {
         writer.writeByte(CANCELLATION);
@@ -66,6 +80,11 @@ final class ClaimCodec {
           new Claim.Cancellation(
               Encodings.readUuid(reader), Encodings.readSet(reader, Encodings::readUuid));
       case DECISIONS -> new Claim.Decisions(reader.readString());
+      case RELEASE_SIGNATURE ->
+          new Claim.ReleaseSignature(
+              reader.readString(), reader.readLong(), reader.readLong(), reader.readString());
+      case RELEASE_WITHDRAWAL ->
+          new Claim.ReleaseWithdrawal(Encodings.readId(reader), reader.readString());
       default -> throw new MalformedDataException("unknown claim tag " + tag);
     };
   }

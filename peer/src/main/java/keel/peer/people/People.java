@@ -119,6 +119,16 @@ public final class People {
     return statementsById.get(id);
   }
 
+  /**
+   * Returns the statements whose claims match {@code filter}, the oldest first. It verifies none.
+   */
+  public List<Statement> listStatements(Predicate<Claim> filter) {
+    return statementsById.values().stream()
+        .filter(each -> filter.test(each.claim()))
+        .sorted(CHRONOLOGICAL_ORDER)
+        .toList();
+  }
+
   /** Returns the people in the order of their names. */
   public List<Person> listPeople() {
     return grantsByPerson.keySet().stream()
@@ -259,6 +269,12 @@ public final class People {
   Claim.Cancellation createCancellation(UUID credentialId) {
     return new Claim.Cancellation(
         credentialId, listValidIds(each -> each.signerId().equals(credentialId)));
+  }
+
+  /** Returns the name of {@link #findIssuer}, or "". */
+  public String getIssuerName(Statement statement) {
+    Person issuer = findIssuer(statement);
+    return issuer == null ? "" : issuer.name();
   }
 
   /** Returns the person who signed the authentic {@code statement}; null for an administrator. */

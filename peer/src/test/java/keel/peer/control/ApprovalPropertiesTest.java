@@ -3,6 +3,7 @@ package keel.peer.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -27,6 +29,7 @@ import keel.core.Version;
 import keel.core.codec.Composer;
 import keel.core.document.Document;
 import keel.core.document.PendingEdit;
+import keel.core.view.Annotations;
 import keel.peer.access.AdminKey;
 import keel.peer.people.EnrolmentCode;
 import keel.peer.people.Issuer;
@@ -35,6 +38,7 @@ import keel.peer.people.Person;
 import keel.peer.people.PersonalSigner;
 import keel.peer.people.Role;
 import keel.storage.StoredEdits;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -195,6 +199,38 @@ class ApprovalPropertiesTest {
     sites.forEach(site -> site.receiveEdits(sites.getFirst()));
     assertThat(sites.stream().map(this::checkStatuses).distinct()).hasSize(1);
     assertThat(approvedCount).isPositive();
+  }
+
+  @Test
+  void alteredCopiedOrReplayedDecisionApprovesNothing() throws Exception {
+    random = new SplittableRandom(0);
+    createSites();
+    Site site = sites.getFirst();
+    UUID manualId = adminKey.signingKey().getFingerprint();
+    assertThat(SignatureCheck.listProblems(manualId, site.document)).isEmpty();
+    List<NodeView> sections = site.listNodes(site.document.getRootId(), true);
+    Id section = sections.getLast().id();
+    String approval = new Annotations(site.document).listAnnotations(section).getFirst().content();
+    recordDecision(site, section, false, Decision.Verdict.WITHDRAWN);
+    Id copy = sections.get(sections.size() - 2).id();
+    recordDecision(site, copy, false, Decision.Verdict.WITHDRAWN);
+    List<String> fields = Fields.splitFields(approval);
+    byte[] statement = Base64.getDecoder().decode(fields.get(3));
+    statement[statement.length - 10] ^= 1;
+
+    site.applyEdit(
+        List.of(
+            new Operation.Annotate(section, approval),
+            new Operation.Annotate(copy, approval),
+            new Operation.Annotate(section, approval.replace("Reason", "Forged")),
+            new Operation.Annotate(
+                section,
+                approval.replace(fields.get(3), Base64.getEncoder().encodeToString(statement)))));
+
+    assertThat(List.of(section, copy))
+        .map(site.readApprovals()::getStatus)
+        .containsOnly(Approvals.Status.DRAFT);
+    assertThat(SignatureCheck.listProblems(manualId, site.document)).hasSize(3);
   }
 
   private void createSites() throws Exception {

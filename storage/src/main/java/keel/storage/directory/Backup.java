@@ -94,7 +94,7 @@ final class Backup {
         DiskFiles.writeFile(target, content.getKey(), content.getValue());
       }
       target.syncDirectory();
-      VerificationReport report = new Verifier(target).verify(targetManifest);
+      VerificationReport report = new Verifier(target).verify(targetManifest, _ -> List.of());
       if (!report.problems().isEmpty()) {
         throw new StorageException(
             Code.CORRUPT,

@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.regex.Pattern;
 import keel.core.Edit;
@@ -21,6 +22,7 @@ import keel.core.NodeContent;
 import keel.core.Operation;
 import keel.core.Position;
 import keel.core.document.Document;
+import keel.core.document.DocumentSnapshot;
 import keel.core.document.PendingEdit;
 import keel.core.history.EditSplitter;
 import keel.storage.CheckpointReceiver;
@@ -373,9 +375,14 @@ public final class DataDirectory {
 
   /** Checks every checksum and the tree's invariants. Takes no lock, so the peer may be running. */
   public VerificationReport verify() {
+    return verify(_ -> List.of());
+  }
+
+  /** As {@link #verify()}, with the problems that {@code stateCheck} returns. */
+  public VerificationReport verify(Function<DocumentSnapshot, List<String>> stateCheck) {
     Manifest manifest = requireManifest();
     // A running peer can delete or extend a file between two reads; real damage repeats.
-    VerificationReport report = new Verifier(view).verify(manifest);
+    VerificationReport report = new Verifier(view).verify(manifest, stateCheck);
     List<String> previousProblems = List.of();
     for (int attempt = 1;
         attempt < MAX_VERIFY_ATTEMPTS
@@ -383,7 +390,7 @@ public final class DataDirectory {
             && !report.problems().equals(previousProblems);
         attempt++) {
       previousProblems = report.problems();
-      report = new Verifier(view).verify(manifest);
+      report = new Verifier(view).verify(manifest, stateCheck);
     }
     return report;
   }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 import keel.core.DocumentView;
 import keel.core.Edit;
 import keel.core.FixedVersion;
@@ -18,6 +19,7 @@ import keel.core.NodeStore;
 import keel.core.NodeView;
 import keel.core.RecordScan;
 import keel.core.document.BlobReferences;
+import keel.core.document.DocumentSnapshot;
 import keel.storage.Manifest;
 import keel.storage.StorageException;
 import keel.storage.VerificationReport;
@@ -54,7 +56,8 @@ public final class Verifier {
     this.disk = disk;
   }
 
-  public VerificationReport verify(Manifest manifest) {
+  public VerificationReport verify(
+      Manifest manifest, Function<DocumentSnapshot, List<String>> stateCheck) {
     fileCount = 2;
     runCheck(
         () -> {
@@ -76,6 +79,7 @@ public final class Verifier {
           checkTree(
               recovery.document().createSnapshot(), recovery.checkpoint().store().hasMemoryArea());
           Scrubber.checkTreeHash(recovery.checkpoint().store());
+          stateCheck.apply(recovery.document().createSnapshot()).forEach(this::addProblem);
           if (BlobReferences.mayNameBlob(recovery.document())) {
             blobHashes.addAll(BlobReferences.findHashes(recovery.document().createSnapshot()));
           }

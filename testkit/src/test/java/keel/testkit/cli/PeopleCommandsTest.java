@@ -32,21 +32,39 @@ class PeopleCommandsTest extends ProcessFixture {
                 "add",
                 "--admin-key",
                 adminKey,
-                "--roles=author,publisher",
+                "--roles=author,approver,publisher",
                 "Ada Berg"),
             StandardCharsets.UTF_16);
     runAs("", "enrol", passphrase, code);
     String token = runAs("", "sign-in", passphrase, "ada berg");
 
     assertFailure(KEEL.runCommand("release", "--data", data, "A"), 1, "KEEL_TOKEN");
-    runAs(token, "release", "--author=Ben", "A");
+    String comment = readField(runAs(token, "comments", "add", "root", "Too long"), "comment");
+    runAs(token, "comments", "reply", comment, "No");
+    assertThat(runAs(token, "comments", "list", "--mine")).contains("Too long", "No");
+    assertThat(KEEL.runCommand("check", "--data", data).exitStatus()).isEqualTo(1);
+    runAs(token, "comments", "resolve", comment);
+    runAs(token, "approvals", "request", "--note=Baseline", "root");
+    assertThat(runAs(token, "approvals", "queue", "--mine")).contains("Baseline");
+    String hash = readField(runAs("", "approvals", "show", "--subsections", "root"), "hash");
+    runAs(token, "approvals", "approve", passphrase, "--subsections", "--hash=" + hash, "root");
+    assertThat(runAs("", "check")).contains("found nothing");
+    runAs(token, "release", passphrase, "--author=Ben", "A");
+    runAs(token, "withdraw-release", passphrase, "--reason=Outdated", "A");
+    runAs(token, "approvals", "withdraw", passphrase, "--reason=Outdated", "root");
+    String audit = runAs("", "audit");
+    assertThat(audit).contains("\"release_withdrawal\"", "\"decision\"");
     assertThat(runAs("", "releases")).contains("Ada Berg (verified on ");
     runAs(token, "people", "add", passphrase, "--roles=author", "Ben");
     runAs(token, "people", "change", passphrase, "--roles=none", "Ben");
     assertThat(runAs("", "people", "list"))
-        .contains("Ada Berg: reader, author, publisher", "Ben: no role", "by Ada Berg");
+        .contains("Ada Berg: reader, author, approver, publisher", "Ben: no role", "by Ada Berg");
     runAs(token, "sign-out");
     peer.kill();
+    assertThat(runAs("", "audit").lines()).containsAll(audit.lines().skip(1).toList());
+    assertThat(KEEL.runCommand("check", "--data", data).output())
+        .startsWith("unapproved section: 1");
+    runAs("", "verify");
     assertFailure(KEEL.runCommand("import", "--data", data, manual), 1, "signed-in author");
   }
 
@@ -55,5 +73,9 @@ class PeopleCommandsTest extends ProcessFixture {
     builder.command().add("--data=" + data);
     builder.environment().put("KEEL_TOKEN", token);
     return Launcher.runCommand(builder).requireSuccess();
+  }
+
+  private static String readField(String json, String name) {
+    return json.replaceFirst("(?s).*?\"" + name + "\" : \"([^\"]*)\".*", "$1");
   }
 }

@@ -99,7 +99,7 @@ record ApprovalResource(ApiContext context, PresentationQueries queries) impleme
       throws IOException {
     json.writeStartObject();
     json.writeStringField("verdict", Json.getPublicName(decision.leaf().verdict()));
-    json.writeStringField("author", approvals.getSignerName(decision));
+    json.writeStringField("author", approvals.people.getIssuerName(decision.statement()));
     json.writeNumberField("timeMillis", decision.statement().timeMillis());
     json.writeStringField("reason", decision.leaf().reason());
     json.writeBooleanField("isSelfApproval", decision.leaf().isSelfApproval());

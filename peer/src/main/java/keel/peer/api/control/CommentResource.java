@@ -17,6 +17,7 @@ import keel.formats.json.JsonReader;
 import keel.peer.api.context.ApiContext;
 import keel.peer.api.context.RequestBody;
 import keel.peer.api.context.RequestIds;
+import keel.peer.api.edit.KeyedEdits;
 import keel.peer.control.CommentThread;
 import keel.peer.control.Comments;
 import keel.peer.control.EditAuthors;

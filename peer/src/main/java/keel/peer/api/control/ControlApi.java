@@ -5,6 +5,7 @@ import static io.netty.handler.codec.http.HttpMethod.POST;
 
 import java.util.function.UnaryOperator;
 import keel.peer.api.context.ApiContext;
+import keel.peer.api.edit.KeyedEdits;
 import keel.peer.api.presentation.PresentationQueries;
 import keel.peer.api.recovery.MemoryAreaRetry;
 import keel.peer.http.Handler;
@@ -35,5 +36,9 @@ public final class ControlApi {
     DecisionResource decisions = new DecisionResource(context, edits, new KeyFiles(directory));
     router.addRoute(POST, "/nodes/{id}/approval-requests", decisions::requestApproval);
     router.addRoute(POST, "/nodes/{id}/decisions", withRetry.apply(decisions::recordDecision));
+    CheckResource checks = new CheckResource(context, queries);
+    router.addRoute(GET, "/check", withRetry.apply(checks::sendCheck));
+    router.addRoute(GET, "/audit", withRetry.apply(checks::sendAudit));
+    router.addRoute(GET, "/nodes/{id}/referrers", checks::listReferrers);
   }
 }

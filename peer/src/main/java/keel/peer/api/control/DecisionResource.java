@@ -12,6 +12,7 @@ import keel.peer.api.context.ApiContext;
 import keel.peer.api.context.Authorizer;
 import keel.peer.api.context.RequestBody;
 import keel.peer.api.context.RequestIds;
+import keel.peer.api.edit.KeyedEdits;
 import keel.peer.control.Approvals;
 import keel.peer.control.Decision;
 import keel.peer.control.DecisionPlanner;

@@ -13,14 +13,16 @@ import keel.peer.api.editor.ChangeJson;
 import keel.peer.api.editor.Locator;
 import keel.peer.http.HttpException;
 import keel.peer.past.SelectedState;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A page of the changes between two states, as the HTTP API and the command line name it.
  *
  * @param cursor the {@code next} of the previous page, or empty
  * @param limit the maximum number of changes
+ * @param authors null if the page names none
  */
-public record ComparisonPage(String cursor, int limit) {
+public record ComparisonPage(String cursor, int limit, @Nullable ComparisonAuthors authors) {
   /** Returns whether another page follows. */
   public boolean writeFields(
       JsonGenerator json,
@@ -46,8 +48,14 @@ public record ComparisonPage(String cursor, int limit) {
     Locator formerLocator = new Locator(baseline);
     Locator locator = new Locator(presenter);
     json.writeArrayFieldStart("items");
-    for (Change change : changes) {
+    List<List<String>> names = authors == null ? null : authors.listAuthors(listing, changes);
+    for (int index = 0; index < changes.size(); index++) {
+      Change change = changes.get(index);
       json.writeStartObject();
+      if (names != null) {
+        json.writeFieldName("authors");
+        json.writeArray(names.get(index).toArray(String[]::new), 0, names.get(index).size());
+      }
       ChangeJson.writeFields(
           json,
           formerLocator,

@@ -7,6 +7,7 @@ import keel.peer.api.context.ApiContext;
 import keel.peer.api.context.ListingCache;
 import keel.peer.api.context.Paging;
 import keel.peer.api.presentation.PresentationQueries;
+import keel.peer.control.EditAuthors;
 import keel.peer.http.Exchange;
 import keel.peer.http.Handler;
 import keel.peer.http.HttpException;
@@ -45,7 +46,12 @@ final class ComparisonResource implements Handler {
     ComparisonPage page =
         new ComparisonPage(
             Objects.requireNonNullElse(exchange.getQueryParameter("cursor"), ""),
-            Paging.getPageSize(exchange));
+            Paging.getPageSize(exchange),
+            "true".equals(exchange.getQueryParameter("authors"))
+                ? new ComparisonAuthors(
+                    new EditAuthors(context.replica().getStoredEdits()),
+                    context.authorizer().getPeople())
+                : null);
     PastStates states = context.pastStates();
     states.runQuery(
         exchange,

@@ -7,16 +7,20 @@ import keel.peer.api.context.ApiContext;
 import keel.peer.api.presentation.PresentationQueries;
 import keel.peer.api.recovery.MemoryAreaRetry;
 import keel.peer.http.Router;
+import keel.peer.people.KeyFiles;
+import keel.storage.directory.DataDirectory;
 
 /** The routes of releases. */
 public final class ReleaseApi {
   private ReleaseApi() {}
 
   /** Creates the resources; call it on the event loop. */
-  public static void addRoutes(Router router, ApiContext context, PresentationQueries queries) {
-    ReleaseResource releases = new ReleaseResource(context);
+  public static void addRoutes(
+      Router router, ApiContext context, PresentationQueries queries, DataDirectory directory) {
+    ReleaseResource releases = new ReleaseResource(context, new KeyFiles(directory));
     router.addRoute(
         POST, "/releases", new MemoryAreaRetry(context.replica(), releases::issueRelease));
+    router.addRoute(POST, "/release-withdrawals", releases::withdrawRelease);
     router.addRoute(GET, "/releases", releases::listReleases);
     router.addRoute(GET, "/comparison", new ComparisonResource(context, queries));
     router.addRoute(

@@ -4,9 +4,12 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.util.HexFormat;
 import keel.core.Release;
-import keel.core.history.Releases;
+import keel.formats.json.Json;
 import keel.peer.past.StateReader;
+import keel.peer.people.Claim;
 import keel.peer.people.People;
+import keel.peer.people.SignedReleases;
+import keel.peer.people.Statement;
 import keel.storage.past.History;
 
 /** The JSON form of releases, which the HTTP API and the command line share. */
@@ -16,13 +19,25 @@ public final class ReleaseJson {
   /** Writes the field {@code items}, the oldest release first. It reads the disk. */
   public static void writeList(
       JsonGenerator json, StateReader reader, History history, People people) throws IOException {
-    Releases releases = history.present().getReleases();
+    SignedReleases releases = new SignedReleases(history.present().getReleases(), people);
     json.writeArrayFieldStart("items");
-    for (Release release : releases.listAll()) {
+    for (Release release : releases.releases().listAll()) {
       json.writeStartObject();
       writeFields(json, release, people);
       json.writeBooleanField("isAmbiguous", releases.isAmbiguous(release));
       json.writeBooleanField("isAvailable", reader.isAvailable(release, history));
+      Statement signature = releases.findSignature(release);
+      Json.writeNullableField(
+          json, "signer", signature == null ? null : people.getIssuerName(signature));
+      json.writeBooleanField("hasDisputedWithdrawal", releases.hasDisputedWithdrawal(release));
+      Statement withdrawal = releases.findWithdrawal(release);
+      if (withdrawal != null) {
+        json.writeObjectFieldStart("withdrawal");
+        json.writeStringField("author", people.getIssuerName(withdrawal));
+        json.writeNumberField("timeMillis", withdrawal.timeMillis());
+        json.writeStringField("reason", ((Claim.ReleaseWithdrawal) withdrawal.claim()).reason());
+        json.writeEndObject();
+      }
       json.writeEndObject();
     }
     json.writeEndArray();

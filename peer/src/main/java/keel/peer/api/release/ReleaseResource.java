@@ -2,6 +2,7 @@ package keel.peer.api.release;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import keel.core.FixedVersion;
@@ -13,25 +14,33 @@ import keel.formats.Formats;
 import keel.formats.json.JsonReader;
 import keel.formats.jsonl.NodeJson;
 import keel.peer.api.context.ApiContext;
+import keel.peer.api.context.Authorizer;
 import keel.peer.api.context.RequestBody;
 import keel.peer.api.edit.EditSubmissionResource;
+import keel.peer.api.edit.KeyedEdits;
+import keel.peer.control.Fields;
 import keel.peer.http.Exchange;
 import keel.peer.http.HttpException;
 import keel.peer.http.JsonFields;
+import keel.peer.people.Claim;
+import keel.peer.people.KeyFiles;
 import keel.peer.people.People;
+import keel.peer.people.PersonalSigner;
 import keel.peer.people.Role;
+import keel.peer.people.SignedReleases;
+import keel.peer.people.Statement;
 import keel.storage.EditReceipt;
 import keel.storage.past.History;
 
-/** {@code POST /releases} and {@code GET /releases}. */
+/** Issues, withdraws and lists releases. */
 final class ReleaseResource {
-  private static final int MAX_JSON_VALUE_COUNT = 10;
-
-  private record Request(String name, String author) {}
 
   private final ApiContext context;
 
-  ReleaseResource(ApiContext context) {
+  private final KeyFiles keyFiles;
+
+  ReleaseResource(ApiContext context, KeyFiles keyFiles) {
+    this.keyFiles = keyFiles;
     this.context = context;
   }
 
@@ -47,17 +56,23 @@ final class ReleaseResource {
 
   /** Releases the state at the time of the request. Editing goes on while a worker hashes it. */
   void issueRelease(Exchange exchange) throws IOException {
-    Request request = parseRequest(exchange);
+    RequestBody request = new RequestBody(exchange, "name", "author", "passphrase");
     String key = EditSubmissionResource.getIdempotencyKey(exchange);
     CompletableFuture<EditReceipt> first = key == null ? null : context.replica().findReceipt(key);
     if (first != null) {
       exchange.sendJsonWhenDone(first, this::encodeReply);
       return;
     }
-    String author = context.authorizer().authorizeEdit(exchange, Role.PUBLISHER, request.author);
+    String author =
+        context
+            .authorizer()
+            .authorizeEdit(exchange, Role.PUBLISHER, request.getValueOrEmpty("author"));
+    People people = context.authorizer().getPeople();
+    Authorizer.Principal publisher =
+        people.hasGrants() ? context.authorizer().requireRole(exchange, Role.PUBLISHER) : null;
     History history = context.pastStates().captureHistory();
     DocumentSnapshot snapshot = history.present();
-    String name = snapshot.getReleases().checkNewName(request.name);
+    String name = snapshot.getReleases().checkNewName(request.getValue("name"));
     if (!history.isComplete()) {
       // Other peers rebuild the state from its edits, and this one may lack the effect of some.
       throw new HttpException(
@@ -69,24 +84,67 @@ final class ReleaseResource {
     exchange.runStepOn(
         context.streamWorker(),
         _ -> {
+          PersonalSigner signer =
+              publisher == null
+                  ? null
+                  : publisher.unlockSigner(people, keyFiles, request.getValue("passphrase"));
           ReleasedContent content = snapshot.deriveReleasedContent();
           snapshot.setReleasedContent(content);
           String sha256 = Formats.hashManual(snapshot);
-          Operation operation =
+          List<Operation> operations = new ArrayList<>();
+          if (signer != null) {
+            Statement signature =
+                signer.signClaim(
+                    new Claim.ReleaseSignature(
+                        name, timeMillis, snapshot.getVersion().getDigest(), sha256));
+            operations.add(new Operation.RecordStatements(List.of(signature.encoded())));
+          }
+          operations.add(
               new Operation.IssueRelease(
                   name,
                   timeMillis,
                   FixedVersion.copyOf(snapshot.getVersion()),
                   sha256,
                   snapshot.countConflicts(),
-                  History.compressContent(content));
+                  History.compressContent(content)));
           context.pastStates().storeRelease(history, sha256);
           exchange.runStepOn(
               exchange.getEventLoop(),
               _ ->
                   exchange.sendJsonWhenDone(
-                      context.replica().submitEdit(author, List.of(operation), key),
-                      this::encodeReply));
+                      context.replica().submitEdit(author, operations, key), this::encodeReply));
+        });
+  }
+
+  /** A retry gets 409 {@code unchanged} unless it has the first request's idempotency key. */
+  void withdrawRelease(Exchange exchange) throws IOException {
+    RequestBody request = new RequestBody(exchange, "release", "reason", "passphrase");
+    String reason = Fields.checkText("reason", request.getValue("reason"), false);
+    KeyedEdits edits = new KeyedEdits(context.replica());
+    if (edits.repeatReply(exchange, KeyedEdits::encodeReceipt)) {
+      return;
+    }
+    Authorizer.Principal publisher = context.authorizer().requireRole(exchange, Role.PUBLISHER);
+    People people = context.authorizer().getPeople();
+    SignedReleases releases =
+        new SignedReleases(context.replica().getDocument().getReleases(), people);
+    exchange.runStepOn(
+        context.requestWorker(),
+        _ -> {
+          Release release = releases.getRelease(request.getValue("release"));
+          if (releases.findWithdrawal(release) != null) {
+            throw HttpException.createUnchanged(
+                "release " + JsonReader.quoteValue(release.name()) + " is already withdrawn");
+          }
+          Statement withdrawal =
+              publisher
+                  .unlockSigner(people, keyFiles, request.getValue("passphrase"))
+                  .signClaim(new Claim.ReleaseWithdrawal(release.id(), reason));
+          List<Operation> operations =
+              List.of(new Operation.RecordStatements(List.of(withdrawal.encoded())));
+          exchange.runStepOn(
+              exchange.getEventLoop(),
+              _ -> edits.submitEdit(exchange, "", operations, KeyedEdits::encodeReceipt));
         });
   }
 
@@ -107,24 +165,5 @@ final class ReleaseResource {
         }
       }
     };
-  }
-
-  private static Request parseRequest(Exchange exchange) throws IOException {
-    try (JsonReader reader = new JsonReader(exchange.openBody(), MAX_JSON_VALUE_COUNT)) {
-      reader.nextDocument();
-      reader.expectObject();
-      String name = null;
-      String author = "";
-      for (String field = reader.nextField(); field != null; field = reader.nextField()) {
-        switch (field) {
-          case "name" -> name = reader.readString();
-          case "author" -> author = RequestBody.readAuthor(reader);
-          default -> throw reader.createUnknownFieldError("name, author");
-        }
-      }
-      Request request = new Request(reader.requireField("name", name), author);
-      reader.expectEnd();
-      return request;
-    }
   }
 }

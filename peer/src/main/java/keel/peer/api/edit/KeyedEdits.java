@@ -1,23 +1,22 @@
-package keel.peer.api.control;
+package keel.peer.api.edit;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import keel.core.Operation;
-import keel.peer.api.edit.EditSubmissionResource;
 import keel.peer.http.Exchange;
 import keel.peer.http.JsonFields;
 import keel.storage.EditReceipt;
 import keel.storage.Replica;
 
 /** Saves edits under the idempotency key of their request. Call it on the event loop. */
-record KeyedEdits(Replica replica) {
-  static JsonFields encodeReceipt(EditReceipt receipt) {
+public record KeyedEdits(Replica replica) {
+  public static JsonFields encodeReceipt(EditReceipt receipt) {
     return json -> json.writeStringField("edit", receipt.edit().toString());
   }
 
   /** Returns whether the request is a retry, which has got the first reply. */
-  boolean repeatReply(Exchange exchange, Function<EditReceipt, JsonFields> encoder) {
+  public boolean repeatReply(Exchange exchange, Function<EditReceipt, JsonFields> encoder) {
     String key = EditSubmissionResource.getIdempotencyKey(exchange);
     CompletableFuture<EditReceipt> first = key == null ? null : replica.findReceipt(key);
     if (first != null) {
@@ -26,7 +25,7 @@ record KeyedEdits(Replica replica) {
     return first != null;
   }
 
-  void submitEdit(
+  public void submitEdit(
       Exchange exchange,
       String author,
       List<Operation> operations,
@@ -39,7 +38,7 @@ record KeyedEdits(Replica replica) {
   /**
    * Saves {@code edits} one after another, so other saves run between them. The last has the key.
    */
-  void submitEdits(Exchange exchange, String author, List<List<Operation>> edits) {
+  public void submitEdits(Exchange exchange, String author, List<List<Operation>> edits) {
     String key = EditSubmissionResource.getIdempotencyKey(exchange);
     CompletableFuture<?> previous = CompletableFuture.completedFuture(null);
     for (List<Operation> operations : edits.subList(0, edits.size() - 1)) {

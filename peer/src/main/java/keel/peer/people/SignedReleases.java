@@ -1,0 +1,67 @@
+package keel.peer.people;
+
+import java.util.List;
+import java.util.stream.Stream;
+import keel.core.Release;
+import keel.core.history.Releases;
+import org.jspecify.annotations.Nullable;
+
+/** The signatures and withdrawals of {@code releases}. It verifies them, so use a worker. */
+public record SignedReleases(Releases releases, People people) {
+  /** Returns null unless {@code release} has a valid signature. */
+  public @Nullable Statement findSignature(Release release) {
+    Claim expected =
+        new Claim.ReleaseSignature(
+            release.name(), release.timeMillis(), release.versionDigest(), release.sha256());
+    return people.listStatements(expected::equals).stream()
+        .filter(people::isValid)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns the first valid withdrawal of {@code release}, or null. */
+  public @Nullable Statement findWithdrawal(Release release) {
+    return listWithdrawals(release).filter(people::isValid).findFirst().orElse(null);
+  }
+
+  /** Returns whether {@code release} has withdrawals, of which none is valid. */
+  public boolean hasDisputedWithdrawal(Release release) {
+    return listWithdrawals(release).findAny().isPresent() && findWithdrawal(release) == null;
+  }
+
+  /** As {@link Releases#getRelease}, but an unsigned release contests no signed one's name. */
+  public Release getRelease(String reference) {
+    List<Release> signed = listSigned(reference);
+    return signed.size() == 1
+            && releases.listAll().stream().noneMatch(each -> each.id().toString().equals(reference))
+        ? signed.getFirst()
+        : releases.getRelease(reference);
+  }
+
+  /** Returns whether only its id names {@code release}. */
+  public boolean isAmbiguous(Release release) {
+    return releases.isAmbiguous(release) && !listSigned(release.name()).equals(List.of(release));
+  }
+
+  /** Returns what precedes the name of {@code release} on an export. */
+  public String formatWarning(Release release) {
+    return (findWithdrawal(release) != null ? "WITHDRAWN: " : "")
+        + (people.hasGrants() && findSignature(release) == null ? "Unsigned release " : "");
+  }
+
+  private List<Release> listSigned(String name) {
+    return releases.listAll().stream()
+        .filter(each -> Releases.matchesName(each.name(), name) && findSignature(each) != null)
+        .toList();
+  }
+
+  private Stream<Statement> listWithdrawals(Release release) {
+    return people
+        .listStatements(
+            claim ->
+                claim instanceof Claim.ReleaseWithdrawal each
+                    && each.release().equals(release.id()))
+        .stream()
+        .filter(people::isAuthentic);
+  }
+}

@@ -1,0 +1,38 @@
+import type { FindingGroup } from "../../api/control-types";
+import { formatCount, formatTitle } from "../state/wording";
+import type { Workspace } from "../state/workspace";
+import { NodeLink } from "../widgets/parts";
+
+export async function checkManual({ api }: Workspace): Promise<FindingGroup[]> {
+  return (await api.requestJson<{ groups: FindingGroup[] }>("GET", "/check")).groups;
+}
+
+export function formatFindings({ kind, count }: FindingGroup): string {
+  return formatCount(count, kind.replace("_", " "));
+}
+
+export function Findings({ workspace, groups }: { workspace: Workspace; groups: FindingGroup[] }) {
+  return (
+    <section class="card" aria-label="Check">
+      {groups.length === 0 && "The check found nothing."}
+      {groups.map((group) => (
+        <details key={group.kind}>
+          <summary>{formatFindings(group)}</summary>
+          <ul class="node-links">
+            {group.items.map(({ node, text, section }) => (
+              <li>
+                <NodeLink workspace={workspace} node={node}>
+                  {formatTitle(section)}
+                </NodeLink>
+                <div class="detail">{text}</div>
+              </li>
+            ))}
+            {group.count > group.items.length && (
+              <li class="detail">and {group.count - group.items.length} more</li>
+            )}
+          </ul>
+        </details>
+      ))}
+    </section>
+  );
+}
