@@ -34,7 +34,23 @@ Two peers, Chromium, 150 and 180 ms per key. The start offsets differ between ro
 - **Omitting prepended keys that a split and its undo followed.** The peer cannot derive that version, and stored a conflict (seeds 3 and 4 of `random-typists.spec.ts` with undo).
 - **Looking for the conflict in the previous sibling too** did not remove the remaining conflicts.
 - **Moving every leading line, unbuilt.** It would close the crossing, but a removal conflicts with any live typing in a sentence with a digit.
-- **Lines inside a paragraph** are not moved, because the text before them would have to move too. They end in a listed conflict in some runs, and one side can lack its break.
+
+## Lines inside a paragraph
+
+Two people type "125" and "48" at "Stop. |50 bar", and each presses Enter. The first Enter splits its own version. The order of the site ids decides the rest.
+
+| After the first Enter | The second Enter, before | Change |
+| --- | --- | --- |
+| "Stop. 48", "12550 bar", no conflict | It could add an empty paragraph and leave "12550", with no conflict (1 of 12 runs). The caret had stayed behind "48". | The caret follows its key into the next node (`findCaretPosition`). |
+| "Stop. 125", "50 bar", and the hidden side "Stop. 4850 bar" | It added an empty paragraph, and "48" stayed hidden (7 of 12 runs). | It inserts the hidden line before the split-off tail, and removes it from its own version (`findSplitOffTail`). |
+
+With both changes, 16 of 16 runs showed three whole paragraphs. Each key was synchronized before the next; free timing was not measured.
+
+The removal should end the conflict, but cannot once that is stored. `changeBreak` stored it after an own-version split, to read the words for an undo, and no longer does.
+That ends the conflict in `LiveTypingTest`, for both site orders. With the editor it still stays listed; the cause was not found.
+
+- **A second own-version split** put its break before the shown line, and left the hidden side as it was. It was tried only while `changeBreak` stored the conflict.
+- **Sending the removal before the new paragraph** added a third side, "Stop. 50 bar".
 
 ## Joins and overtyping
 

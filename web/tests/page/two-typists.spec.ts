@@ -120,19 +120,40 @@ test("a first key that crosses a colleague's Enter goes before the older text", 
   expect(await ann.listSides()).toEqual([]);
 });
 
-test("two lines typed before one word inside a paragraph are shown or listed", async ({
-  openRemoteTypists,
-}) => {
-  const [ann, bo] = await openRemoteTypists("Stop. 50 bar");
-  for (const typist of [ann, bo]) await typist.selectText("Stop. |50 bar");
-  await ann.typeText("125");
-  await bo.typeText("48");
+// The order of the site ids decides whether the first Enter hides or shows the other line.
+// Each typist presses it first once on the same two peers, which covers both results.
+for (const [annText, boText] of [
+  ["125", "48"],
+  ["Set 125", "Use 48"],
+] as const) {
+  test(`"${annText}" and "${boText}" before one word inside a paragraph become two lines`, async ({
+    openRemoteTypists,
+  }) => {
+    const [ann, bo] = await openRemoteTypists("Stop. 50 bar", "Wait. 60 bar");
 
-  await ann.typeText("\n");
-  await bo.typeText("\n");
+    for (const [text, first, second] of [
+      ["Stop. |50 bar", ann, bo],
+      ["Wait. |60 bar", bo, ann],
+    ] as const) {
+      for (const typist of [ann, bo]) await typist.selectText(text);
+      await ann.typeText(annText);
+      await bo.typeText(boText);
+      await first.typeText("\n");
+      await second.typeText("\n");
+    }
 
-  // The order of the two site ids decides whether the lines conflict.
-  const sides = await ann.listSides();
-  if (sides.length > 0) expect(sides.join()).toMatch(/125.*48|48.*125/s);
-  else expect(await ann.readSectionText()).toMatch(/^Stop\. (125\n48|48\n125)\n50 bar$/);
-});
+    await expectTexts(ann.page, [
+      `Stop. ${annText}`,
+      boText,
+      "50 bar",
+      `Wait. ${boText}`,
+      annText,
+      "60 bar",
+    ]);
+    const sides = await ann.listSides();
+    for (const text of [annText, boText]) expect(sides.join()).toContain(text);
+
+    test.fail(); // The conflict stays listed, although both lines are shown.
+    expect(sides).toEqual([]);
+  });
+}

@@ -30,6 +30,7 @@ import {
   describeLineVersion,
   extendLine,
   findUnsavedLineVersion,
+  precedesWord,
   shortenLine,
   type LeadingLine,
 } from "./leading-line";
@@ -256,11 +257,14 @@ export class Draft {
     return true;
   }
 
-  /** Removes `line` from the caret's node. The next key continues its cursor. */
-  removeLeadingLine(line: LeadingLine): void {
-    const { node } = this;
+  /**
+   * Removes `line`, and sets the caret to the start of `node`, which has its tail. The next key
+   * continues its cursor, unless a split has separated that tail from its head.
+   */
+  removeLeadingLine(line: LeadingLine, node: PageNode): void {
+    const hasHead = line.head.text !== "";
     const removal = {
-      ...describeLineVersion(line, node, 0),
+      ...describeLineVersion(line, hasHead ? this.getNode(line.node) : node, 0),
       removed: sliceRuns(line.typed.runs, 0),
       cursor: line.cursor,
     };
@@ -273,6 +277,7 @@ export class Draft {
       isSentAlone: true,
       ...removal,
     });
+    if (hasHead) this.run = undefined;
     this.setCaret((this.runEnd = createTextPosition(node.id, 0)));
   }
 
@@ -375,9 +380,15 @@ export class Draft {
           findContestedOrigin(run, anchor, seen.text) ??
           findHiddenVersion(run, this.getNode(node), to))
         : undefined;
+    const lineStart = to === 0 ? 0 : (origin?.anchor.offset ?? to);
+    const lineSeen = origin?.seen ?? seen;
+    const startsLine =
+      to === 0
+        ? old !== ""
+        : from === to && !previous?.ownVersion && precedesWord(lineSeen.text, lineStart);
     const line =
       previousLine ??
-      (to === 0 && old !== "" ? createLeadingLine(node, origin?.seen ?? seen, cursor) : undefined);
+      (startsLine ? createLeadingLine(node, lineSeen, cursor, lineStart) : undefined);
     this.run.leadingLine = line && shortenLine({ ...line, cursor }, removed);
     const source = createLocalId();
     this.inserted = { source, start: 0, length: text.length };

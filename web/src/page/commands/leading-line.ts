@@ -1,10 +1,10 @@
 /**
- * The text that a run has typed at the start of a paragraph. Until its Enter, it forms one word
- * with the paragraph's first word, so two such lines conflict. See journal/own-version-split.md.
+ * The text that a run has typed before a word. Until its Enter, it forms one word with that one,
+ * so two such lines conflict. See journal/own-version-split.md.
  */
 import type { Mark, NodeId } from "../../api/types";
-import { createTextAnchor } from "../model/anchors";
-import type { PageNode } from "../model/page-model";
+import { createTextAnchor, findCharacters } from "../model/anchors";
+import type { PageModel, PageNode } from "../model/page-model";
 import { findRanges, hasSameCharacters, shiftMarks, sliceRuns, type Run } from "../model/runs";
 import { hasSameMarkup } from "../model/vocabulary";
 import { isLocalId, type SeenText } from "../sync/intents";
@@ -14,7 +14,9 @@ export interface LeadingLine {
   node: NodeId;
   /** The typed characters, including those that a conflict hides. */
   typed: Required<SeenText>;
-  /** The paragraph before the first key. */
+  /** The text before the first key's offset. It is empty at the start of a paragraph. */
+  head: SeenText;
+  /** The text from that offset on. */
   tail: SeenText;
   /** The cursor of the latest key. */
   cursor: string;
@@ -24,8 +26,16 @@ export function createLeadingLine(
   node: NodeId,
   { text, runs }: SeenText,
   cursor: string,
+  offset = 0,
 ): LeadingLine {
-  return { node, typed: { text: "", runs: [], marks: [] }, tail: { text, runs }, cursor };
+  const head = { text: text.slice(0, offset), runs: sliceRuns(runs, 0, offset) };
+  const tail = { text: text.slice(offset), runs: sliceRuns(runs, offset) };
+  return { node, head, typed: { text: "", runs: [], marks: [] }, tail, cursor };
+}
+
+/** Whether `offset` of `text` is between a space and a word. */
+export function precedesWord(text: string, offset: number): boolean {
+  return /^\s\S$/.test(text.slice(offset - 1, offset + 1));
 }
 
 /** Returns `line` without `removed`, or undefined if those are not its last characters. */
@@ -87,7 +97,7 @@ export function findContestedContent(
     hasSameCharacters(shownRuns, hasConflict ? sliceRuns(runs, 0, shownLength) : savedRuns);
   const isContested = hasConflict || (hasLiveTypist && !isAloneAtStart(line, node));
   // After a join, the line belongs behind the text that precedes it.
-  if (node.joined?.includes(line.node)) return undefined;
+  if (node.joined?.includes(line.node) || line.head.text !== "") return undefined;
   if (text === "" || !isUnchanged || !isContested) return undefined;
   const isShown = node.text.startsWith(text, shown.from);
   return {
@@ -96,10 +106,32 @@ export function findContestedContent(
   };
 }
 
-/** Returns the own version of `line` in `node`, with an anchor at `offset`. */
-export function describeLineVersion({ typed, tail }: LeadingLine, node: PageNode, offset: number) {
-  const seen = { text: typed.text + tail.text, runs: sliceRuns([...typed.runs, ...tail.runs], 0) };
-  return { anchor: createTextAnchor(node.id, seen.runs, offset), seen };
+/**
+ * Returns the node that starts with the tail of `line`, if a colleague has split the paragraph
+ * there and a conflict hides all saved characters of `line`.
+ */
+export function findSplitOffTail(line: LeadingLine, model: PageModel): PageNode | undefined {
+  const savedRuns = line.typed.runs.filter(({ source }) => !isLocalId(source));
+  if (line.head.text === "" || savedRuns.length === 0) return undefined;
+  const hasConflict = model.nodes
+    .get(line.node)
+    ?.conflicts?.some(({ kind }) => kind === "concurrent_text");
+  if (!hasConflict || findCharacters(model, savedRuns).length > 0) return undefined;
+  const [start] = findCharacters(model, sliceRuns(line.tail.runs, 0, 1));
+  if (!start || start.node.id === line.node) return undefined;
+  const precedingRuns = sliceRuns(start.node.runs, 0, start.from);
+  return precedingRuns.every(({ source }) => isLocalId(source)) ? start.node : undefined;
+}
+
+/** Returns the own version of `line` in `node`, with an anchor at `offset` of its typed text. */
+export function describeLineVersion(
+  { head, typed, tail }: LeadingLine,
+  node: PageNode,
+  offset: number,
+) {
+  const runs = sliceRuns([...head.runs, ...typed.runs, ...tail.runs], 0);
+  const seen = { text: head.text + typed.text + tail.text, runs };
+  return { anchor: createTextAnchor(node.id, runs, head.text.length + offset), seen };
 }
 
 /**
@@ -109,6 +141,7 @@ export function describeLineVersion({ typed, tail }: LeadingLine, node: PageNode
 export function findUnsavedLineVersion(line: LeadingLine, node: PageNode) {
   const { text, runs } = line.typed;
   return runs.length > 0 &&
+    line.head.text === "" &&
     runs.every(({ source }) => isLocalId(source)) &&
     !isAloneAtStart(line, node)
     ? describeLineVersion(line, node, text.length)

@@ -20,7 +20,7 @@ import { deleteSelection } from "./delete-selection";
 import type { Command, Draft } from "./draft";
 import { canJoin, hasNoContent, isEmpty, joinText } from "./joins";
 import { separateFromJunctions } from "./junctions";
-import { findContestedContent } from "./leading-line";
+import { findContestedContent, findSplitOffTail } from "./leading-line";
 import { isItem } from "./list-commands";
 import { isCellValue, moveToCellBelow } from "./table-commands";
 import { replaceWithinValue } from "./value-marks";
@@ -159,9 +159,13 @@ function insertItemAfter(draft: Draft, { id, parent, type }: PageNode): void {
  * A split would store the conflict of their unfinished lines. Returns false if it does not apply.
  */
 function moveContestedLine(draft: Draft): boolean {
-  const { node } = draft;
   const line = draft.run?.leadingLine;
-  const content = line && findContestedContent(line, node, draft.hasLiveTypist);
+  if (!line) return false;
+  const tail = findSplitOffTail(line, draft.model);
+  const node = tail ?? draft.node;
+  const content = tail
+    ? { text: line.typed.text, marks: line.typed.marks }
+    : findContestedContent(line, node, draft.hasLiveTypist);
   if (!content || node.state !== "live" || node.label !== "") return false;
   if (isAdmonition(getRole(node)) && hasXmlId(node)) return false;
   const { type, attributes } = node;
@@ -170,7 +174,7 @@ function moveContestedLine(draft: Draft): boolean {
     attributes: omitIds(attributes),
     ...content,
   });
-  draft.removeLeadingLine(line);
+  draft.removeLeadingLine(line, node);
   return true;
 }
 

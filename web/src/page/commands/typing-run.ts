@@ -4,7 +4,7 @@
  */
 import { createRandomKey } from "../../api/client";
 import { clampOffset, createTextAnchor, type Anchor, type Position } from "../model/anchors";
-import type { PageNode } from "../model/page-model";
+import { getSibling, type PageNode } from "../model/page-model";
 import { findRanges, hasSameCharacters, sliceRuns } from "../model/runs";
 import { isLocalId, type Change, type SeenText } from "../sync/intents";
 import type { PageSession } from "../sync/session";
@@ -118,15 +118,20 @@ function isExpired({ changeMillis, origin }: TypingRun): boolean {
   );
 }
 
-/** Returns the offset of `caret` in a changed page: after its own key, if that is shown again. */
-export function findCaretOffset(
+/** Returns the position of `caret` in a changed page: after its own key, if that is shown again. */
+export function findCaretPosition(
   run: TypingRun | null,
   session: PageSession,
   caret: Position,
-): number {
-  const node = session.model.nodes.get(caret.node)!;
-  const ownOffset = run?.wasHidden ? findOwnOffset(run, node) : undefined;
-  return ownOffset ?? session.remoteKeys.skipContinuedWord(node, caret.offset);
+): Position {
+  const { model, remoteKeys } = session;
+  const node = model.nodes.get(caret.node)!;
+  // A colleague's split can end the conflict, and move that key into the next node.
+  for (const holder of run?.wasHidden ? [node, getSibling(model, node, 1)] : []) {
+    const offset = holder?.state === node.state ? findOwnOffset(run!, holder) : undefined;
+    if (offset !== undefined) return { ...caret, node: holder!.id, offset };
+  }
+  return { ...caret, offset: remoteKeys.skipContinuedWord(node, caret.offset) };
 }
 
 /** Returns the offset in `node` after the character that precedes the caret of the own version. */

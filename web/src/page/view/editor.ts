@@ -25,7 +25,7 @@ import {
 import type { Junctions } from "../commands/junctions";
 import { insertText } from "../commands/text-commands";
 import type { EditedValue } from "../commands/value-marks";
-import { findCaretOffset, renewRun, startRun, type TypingRun } from "../commands/typing-run";
+import { findCaretPosition, renewRun, startRun, type TypingRun } from "../commands/typing-run";
 import { createAnchor, createTextPosition, isSameField } from "../model/anchors";
 import { resolveSelectionEnd, skipInsertedWordPart } from "../model/anchors";
 import type { AnchoredSelection, Field, Position } from "../model/anchors";
@@ -250,9 +250,10 @@ export class Editor {
     const run = this.caretRun?.selection === this.selection ? this.caretRun.run : null;
     const isRestored = this.selection === this.restoredSelection;
     if (head.field === "text" && isSameField(anchor, head) && anchor.offset === head.offset) {
-      anchor.offset = head.offset = isRestored
-        ? skipInsertedWordPart(model, this.selection!.head, head)
-        : findCaretOffset(run, this.session, head);
+      const caret = isRestored
+        ? { offset: skipInsertedWordPart(model, this.selection!.head, head) }
+        : findCaretPosition(run, this.session, head);
+      for (const end of [anchor, head]) Object.assign(end, caret);
     }
     this.selection = isRestored
       ? { anchor: createAnchor(model, anchor), head: createAnchor(model, head) }

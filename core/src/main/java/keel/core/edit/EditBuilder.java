@@ -327,7 +327,7 @@ public final class EditBuilder {
     if (ownSplit == null) {
       splitText(texts.findSplitPoint(node, split.offset(), split.revision()));
     } else {
-      textReverter.changeBreak(ownSplit);
+      textReverter.changeBreak(ownSplit, /* storesMerge= */ false);
     }
   }
 

@@ -159,6 +159,33 @@ class LiveTypingTest {
     assertThat(peers.getFirst().renderTree()).isEqualTo(deletedTree);
   }
 
+  /** The site order decides whether the split ends the conflict, or the removal does. */
+  @ParameterizedTest
+  @CsvSource({"0, true", "1, true", "0, false", "1, false"})
+  void removalOfAHiddenLineEndsItsConflictWithASplitLine(
+      int splitterIndex, boolean splitterStarts) {
+    List<Peer> peers = Scenario.createPeers("R(t'Stop. 50 bar')", 2);
+    Typist splitter = new Typist(peers.get(splitterIndex), 6, "125");
+    Typist remover = new Typist(peers.get(1 - splitterIndex), 6, "48");
+    for (Typist typist : splitterStarts ? List.of(splitter, remover) : List.of(remover, splitter)) {
+      for (int index = 0; index < typist.keys.length(); index++) {
+        typist.typeKey(index);
+        Peer.synchronize(peers);
+      }
+    }
+    Id node = remover.peer.getId("t");
+    String revision = remover.peer.getRevision("t");
+    splitter.peer.apply(
+        new Operation.SplitText(node, 8, splitter.peer.getRevision("t"), splitter.keys));
+    Peer.synchronize(peers);
+
+    remover.peer.apply(new Operation.Splice(node, 6, 2, "", revision, remover.keys));
+    Peer.synchronize(peers);
+
+    assertThat(splitter.peer.getText("t")).isEqualTo("Stop. 125");
+    assertThat(splitter.peer.describeConflicts()).isEmpty();
+  }
+
   /** See journal/two-typists.md. */
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)

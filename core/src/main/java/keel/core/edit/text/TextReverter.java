@@ -190,6 +190,11 @@ public final class TextReverter {
    * Runs {@code change}, a split or a join, and makes its undo depend on the words at the break.
    */
   public void changeBreak(Runnable change) {
+    changeBreak(change, true);
+  }
+
+  /** As {@link #changeBreak(Runnable)}. Without {@code storesMerge}, the text stays unopened. */
+  public void changeBreak(Runnable change, boolean storesMerge) {
     int start = edit.inverses.size();
     change.run();
     start = Math.min(start, edit.inverses.size()); // A skipped split withdraws earlier inverses.
@@ -198,12 +203,16 @@ public final class TextReverter {
       List<Inverse> steps = List.copyOf(added);
       added.clear();
       Node member = edit.nodes.getNode(steps.getLast().node());
+      if (storesMerge) {
+        edit.texts.openText(member);
+      }
       Surroundings words = findSurroundingsOfStart(member);
       edit.inverses.add(new Inverse.RevertBreak(member.id, words.before(), words.after(), steps));
     }
   }
 
   public void revertBreak(Node member, Inverse.RevertBreak change, Consumer<Inverse> applier) {
+    edit.texts.openText(member);
     Surroundings words = findSurroundingsOfStart(member);
     Surroundings earlier = new Surroundings(change.before(), change.after());
     if (!reverted.isEmpty()
@@ -270,7 +279,6 @@ public final class TextReverter {
   }
 
   private Surroundings findSurroundingsOfStart(Node member) {
-    edit.texts.openText(member);
     Node previous = null;
     if (member.state == NodeState.LIVE) {
       previous = new ChildKeys(edit).findPreviousSibling(member);
