@@ -47,10 +47,10 @@ Two people type "125" and "48" at "Stop. |50 bar", and each presses Enter. The f
 With both changes, 16 of 16 runs showed three whole paragraphs. Each key was synchronized before the next; free timing was not measured.
 
 The removal should end the conflict, but cannot once that is stored. `changeBreak` stored it after an own-version split, to read the words for an undo, and no longer does.
-That ends the conflict in `LiveTypingTest`, for both site orders. With the editor it still stays listed; the cause was not found.
+An insert between two parts stores it too, because it copies their boundary. The editor therefore sends the removal first, as an edit of its own.
 
 - **A second own-version split** put its break before the shown line, and left the hidden side as it was. It was tried only while `changeBreak` stored the conflict.
-- **Sending the removal before the new paragraph** added a third side, "Stop. 50 bar".
+- **Sending the removal and the new paragraph as one edit** ended the removal's cursor, and added a third side, "Stop. 50 bar".
 
 ## Joins and overtyping
 

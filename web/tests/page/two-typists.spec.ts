@@ -150,10 +150,6 @@ for (const [annText, boText] of [
       annText,
       "60 bar",
     ]);
-    const sides = await ann.listSides();
-    for (const text of [annText, boText]) expect(sides.join()).toContain(text);
-
-    test.fail(); // The conflict stays listed, although both lines are shown.
-    expect(sides).toEqual([]);
+    expect(await ann.listSides()).toEqual([]);
   });
 }

@@ -168,13 +168,15 @@ function moveContestedLine(draft: Draft): boolean {
     : findContestedContent(line, node, draft.hasLiveTypist);
   if (!content || node.state !== "live" || node.label !== "") return false;
   if (isAdmonition(getRole(node)) && hasXmlId(node)) return false;
+  // An insert between the parts of a split stores their conflict, which a removal then cannot end.
+  if (tail) draft.removeLeadingLine(line, node);
   const { type, attributes } = node;
   draft.insertNode(node.parent!, getSiblingId(draft.model, node, -1), {
     type,
     attributes: omitIds(attributes),
     ...content,
   });
-  draft.removeLeadingLine(line, node);
+  if (!tail) draft.removeLeadingLine(line, node);
   return true;
 }
 

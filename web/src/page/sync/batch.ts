@@ -137,6 +137,7 @@ function canJoinBatch(intent: Intent, first: Intent, localIds: Set<string>) {
     // The peer refuses a join if others have separated its nodes, and nothing else may be lost then.
     [first, intent].every(({ kind }) => !["table", "undo", "joinText"].includes(kind)) &&
     !(intent.kind === "splice" && (intent.text !== "" || intent.isSentAlone)) &&
+    !(first.kind === "splice" && first.isSentAlone) &&
     !(intent.kind === "splitText" && !intent.seen) &&
     !mentionsAny(intent, localIds)
   );
