@@ -1,5 +1,6 @@
 import { h } from "preact";
 import { useEffect, useRef, useState } from "preact/hooks";
+import { ApiError } from "../../api/client";
 import type { ConflictGroup, ConflictSides } from "../../api/review-types";
 import type { Conflict, EditOrigin, NodeContent, NodeLocation, Operation } from "../../api/types";
 import { flattenScripts } from "../../page/clipboard/scripts";
@@ -57,12 +58,18 @@ function explainDeletion({ members }: ConflictGroup, deleted: NodeLocation): Exp
 
 /** Reads from the history the text that the listed sides lack. */
 async function loadSides({ api }: Workspace, conflict: Conflict): Promise<ConflictSides> {
-  return conflict.kind === "concurrent_text" &&
-    conflict.sides.some(
-      ({ value }) => value?.includes(UNKNOWN_TEXT) || /\d[-+−]?\d/.test(value ?? ""),
-    )
-    ? api.requestJson<ConflictSides>("GET", `/conflicts/${conflict.id}/sides`)
-    : { sides: conflict.sides, incompleteSides: [] };
+  const listed = { sides: conflict.sides, incompleteSides: [] };
+  const hasUnknownText = conflict.sides.some(({ value }) => value?.includes(UNKNOWN_TEXT));
+  const mayLackExponent = conflict.sides.some(({ value }) => /\d[-+−]?\d/.test(value ?? ""));
+  if (conflict.kind !== "concurrent_text" || !(hasUnknownText || mayLackExponent)) return listed;
+  try {
+    return await api.requestJson<ConflictSides>("GET", `/conflicts/${conflict.id}/sides`);
+  } catch (error) {
+    // The history is not read for a deleted paragraph.
+    if (error instanceof ApiError && error.code === "unknown_conflict" && !hasUnknownText)
+      return listed;
+    throw error;
+  }
 }
 
 async function loadDetails(workspace: Workspace, conflict: Conflict) {
