@@ -21,3 +21,32 @@ No rejected option was built; the reasons against them are reasoned, not measure
 | Its authors | The edits of the ids that the changed nodes have now and did not have then | Times misorder offline edits. A removed mark that leaves no entry has no author. |
 | The index of reference targets | Built for the state that is hashed | The editor's background index may be outdated, and would then show "approved" after a new key definition. The price is a walk of the manual for a section with imported references. |
 | A superseded approval | Ended by any authentic decision, even an invalid one | Reviving it would show an old value as approved after its successor's signer was demoted. |
+
+## Cost
+
+Two peers on 6 cores of a very busy machine (load average about 60 on 32 cores), each with a generated manual of 400,000 nodes, measured alternately through HTTP after a restart.
+One had 300 people, 25,322 approvals from one request, 50,000 open comments of 12 words and 200 requests. Wall times of three runs:
+
+| | Plain | Controlled | Goal |
+| --- | --- | --- | --- |
+| Save, median of 2,000, ms | 4.4, 5.5, 6.2 | 3.0, 6.4, 3.7 | A tenth more; the noise is larger |
+| Heal of 2,000 edits, s | 0.42, 0.49, 0.41 | 0.30, 0.40, 0.36 | A tenth more; met |
+| Join, s | 2.1, 1.9, 2.6 | 3.1, 3.2, 3.1 | A tenth more; **missed** |
+| Live tables and edit archive, MB | 28 and 23 | 57 and 67 | |
+| Queue, s | | 0.23, 0.13, 0.18 | 2; met |
+| Check, s | | 8.9, 6.5, 5.3 | 2; **missed** |
+| Status of one section, s | | 0.01 | |
+| Status of the approved root, s | | 4.5, 4.3, 5.1 | |
+| Comments of one section, s | | 1.7, 1.0, 1.2 | |
+| Referrers before a deletion, s | | 0.66, 0.46, 0.36 | |
+
+Approving the whole manual took 15 s. Nothing was profiled. What would close the gaps:
+
+- Each approval holds its statement and proof in the live tables, which a joiner needs first. They could move to the history.
+- A check, and the status of an approved chapter, hash every section again. The outline asks after each edit, at most every 10 s if the answer is that slow.
+  A cache that a change log invalidates, as for conflicts, would make both cost what changed.
+- The comments of one section are filtered from all. Skipping the text of nodes without splits or joins gained nothing measurable (1.8, 1.2, 1.0, 1.1 s), and was removed.
+
+## Tests
+
+`ApprovalPropertiesTest` compares each approved section with a reading that shares no code with the hash, and passed 100 seeds. With the inherited warnings left out of the hash, 20 of its 21 cases failed.
