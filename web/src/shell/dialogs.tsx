@@ -147,7 +147,13 @@ function Dialog({ workspace, request }: { workspace: Workspace; request: DialogR
       );
     case "form":
       return (
-        <Modal title={request.title} onClose={close}>
+        <Modal
+          title={request.title}
+          onClose={(value) => {
+            close();
+            request.onClose?.(value);
+          }}
+        >
           {request.renderContent(closeModal)}
         </Modal>
       );

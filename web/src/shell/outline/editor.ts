@@ -319,7 +319,7 @@ export class OutlineEditor {
     return retryUntilAnswered(() => this.model.workspace.api.getNode(node));
   }
 
-  private async readParent(row: OutlineRow): Promise<ManualNode> {
+  async readParent(row: OutlineRow): Promise<ManualNode> {
     return requireChild(await this.readNode(row.parent!), row);
   }
 

@@ -2,18 +2,31 @@ import { useRef, useState } from "preact/hooks";
 import type { ManualNode, NodeId, OutlineRow } from "../../api/types";
 import type { CommandBase } from "../state/command-base";
 import { isMovable, type DropPosition, type OutlineEditor } from "./editor";
+import { importFiles } from "./file-import";
 import type { OutlineModel } from "./model";
 
 const EXPAND_DELAY_MILLIS = 700;
+
+/** A file is placed like a section that is not in the manual yet. */
+const FILE_SOURCE = { id: "", isSection: true };
 
 interface Drag {
   source: OutlineRow;
   base: CommandBase;
   /** The node of `source` at the start of the drag. */
   seen: Promise<ManualNode>;
-  /** The row that the pointer last entered, with its screen position and the tree's at that time. */
-  target?: { row: OutlineRow; top: number; scrollTop: number; pointer: string; isValid: boolean };
 }
+
+/** The row that the pointer last entered, with its screen position and the tree's at that time. */
+interface Target {
+  row: OutlineRow;
+  top: number;
+  scrollTop: number;
+  pointer: string;
+  isValid: boolean;
+}
+
+const hasFiles = (event: DragEvent) => event.dataTransfer?.types.includes("Files") === true;
 
 export function findEventRow(model: OutlineModel, event: Event): OutlineRow | undefined {
   const element = (event.target as Element).closest<HTMLElement>("[role=treeitem]");
@@ -23,7 +36,7 @@ export function findEventRow(model: OutlineModel, event: Event): OutlineRow | un
 /** Returns where `source` would land with the pointer at `fraction` of the height of `target`. */
 function findDropPosition(
   model: OutlineModel,
-  source: OutlineRow,
+  source: Pick<OutlineRow, "id" | "isSection">,
   target: OutlineRow,
   fraction: number,
 ): DropPosition | null {
@@ -43,6 +56,7 @@ function findDropPosition(
 export function useDrag(editor: OutlineEditor) {
   const { model } = editor;
   const drag = useRef<Drag | undefined>(undefined);
+  const lastTarget = useRef<Target | undefined>(undefined);
   const hover = useRef({ node: "", startMillis: 0 });
   const [destination, setDestination] = useState<{ node: NodeId; position: DropPosition } | null>(
     null,
@@ -50,12 +64,14 @@ export function useDrag(editor: OutlineEditor) {
 
   function findDestination(event: DragEvent) {
     const pointedRow = findEventRow(model, event);
-    if (!pointedRow || !drag.current) return null;
+    const canImport = model.workspace.account.canEdit.value;
+    const source = hasFiles(event) ? canImport && FILE_SOURCE : drag.current?.source;
+    if (!pointedRow || !source) return null;
     const { top, height } = (event.target as Element)
       .closest("[role=treeitem]")!
       .getBoundingClientRect();
     const { scrollTop } = event.currentTarget as Element;
-    const { source, target } = drag.current;
+    const target = lastTarget.current;
     // A row that a colleague's edit shifts under the pointer is not the user's choice.
     const isUserScroll =
       scrollTop !== target?.scrollTop && scrollTop !== model.scrollRequest.value.top;
@@ -64,7 +80,7 @@ export function useDrag(editor: OutlineEditor) {
       target?.top === top && !isUserScroll && (target.isValid || target.pointer === pointer);
     const row = isHeld ? target.row : pointedRow;
     const position = findDropPosition(model, source, row, (event.clientY - top) / height);
-    drag.current.target = { row, top, scrollTop, pointer, isValid: position !== null };
+    lastTarget.current = { row, top, scrollTop, pointer, isValid: position !== null };
     return position && { row, position };
   }
 
@@ -73,6 +89,8 @@ export function useDrag(editor: OutlineEditor) {
     setDestination(found && { node: found.row.id, position: found.position });
     if (!found) return;
     event.preventDefault();
+    // The window refuses a file that is outside the page.
+    if (hasFiles(event)) event.stopPropagation();
     const { row, position } = found;
     if (hover.current.node !== row.id || position !== "inside") {
       hover.current = { node: row.id, startMillis: event.timeStamp };
@@ -82,6 +100,11 @@ export function useDrag(editor: OutlineEditor) {
     ) {
       model.runCommand(() => model.setExpanded(row.id, true));
     }
+  }
+
+  function clearDestination() {
+    lastTarget.current = undefined;
+    setDestination(null);
   }
 
   const handlers = {
@@ -97,18 +120,27 @@ export function useDrag(editor: OutlineEditor) {
     },
     onDragEnter: handleDragOver,
     onDragOver: handleDragOver,
+    // A drag that began in another program has no end event.
+    onDragLeave(event: DragEvent) {
+      const tree = event.currentTarget as Element;
+      if (hasFiles(event) && !tree.contains(event.relatedTarget as Node | null)) clearDestination();
+    },
     onDrop(event: DragEvent) {
       const found = findDestination(event);
       event.preventDefault();
-      setDestination(null);
+      clearDestination();
       if (!found) return;
+      if (hasFiles(event)) {
+        const files = [...event.dataTransfer!.files];
+        return model.runCommand(() => importFiles(editor, files, found.row, found.position));
+      }
       const { source, base, seen } = drag.current!;
       base.includeDestination(source.id);
       model.runCommand(() => editor.dropNode(source, base, seen, found.row, found.position));
     },
     onDragEnd() {
       drag.current = undefined;
-      setDestination(null);
+      clearDestination();
     },
   };
   return { handlers, destination };

@@ -11,7 +11,13 @@ const ACTION_ERROR_KEY = "action-error";
 export type DialogRequest =
   | { kind: "help" }
   | { kind: "name" }
-  | { kind: "form"; title: string; renderContent: (onDone: () => void) => ComponentChildren }
+  | {
+      kind: "form";
+      title: string;
+      renderContent: (onDone: () => void) => ComponentChildren;
+      /** Receives the value of the button that closed the dialog, or "". */
+      onClose?: (value: string) => void;
+    }
   | { kind: "holders"; edit: string; subject: string }
   | { kind: "export"; view: StateView }
   | { kind: "confirm"; confirmation: Confirmation; resolve: (isConfirmed: boolean) => void }

@@ -52,7 +52,8 @@ final class ImportCommand implements Callable<Integer> {
   @Parameters(
       arity = "1..*",
       paramLabel = "FILE",
-      description = "XML, Word (.docx), JSON Lines, or a picture (PNG, JPEG, GIF, WebP or SVG).")
+      description =
+          "XML, Word (.docx), JSON Lines, a ZIP archive of XML sources, or a picture (PNG, JPEG, GIF, WebP or SVG).")
   List<Path> files = new ArrayList<>();
 
   @Override

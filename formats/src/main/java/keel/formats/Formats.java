@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.DigestOutputStream;
@@ -34,6 +35,8 @@ public final class Formats {
   /** How far into a file its first ASCII character other than white space is looked for. */
   private static final int MAX_LEADING_BYTES = 4096;
 
+  private static final int MAX_FILE_NAME_BYTES = 255;
+
   private Formats() {}
 
   public static ImportedManual importFile(Path file) throws IOException {
@@ -41,13 +44,16 @@ public final class Formats {
   }
 
   /**
-   * Reads a manual from an XML, JSON Lines or Word {@code file}.
+   * Reads a manual from an XML, JSON Lines, Word or ZIP {@code file}.
    *
    * @throws ImportException if the content is invalid
    */
   public static ImportedManual importFile(Path file, ImportOptions options) throws IOException {
     if (Files.isDirectory(file)) {
       throw new IOException(file + " is a directory, expected a file");
+    }
+    if (file.toString().matches("(?is).*\\.zip")) {
+      return SourceArchive.importArchive(file, options);
     }
     try (InputStream input =
         new BufferedInputStream(
@@ -61,6 +67,26 @@ public final class Formats {
         default ->
             file.toString().endsWith(".jsonl") ? readJsonLines(file, input) : rejectFile(file);
       };
+    }
+  }
+
+  /**
+   * As {@link #importFile}, or as a picture, for the {@code content} of a file named {@code
+   * fileName}. It can refer to no other file.
+   */
+  public static ImportedManual importContent(
+      String fileName, InputStream content, ImportOptions options) throws IOException {
+    String name = fileName.replaceAll("[\\p{Cntrl}/\\\\:*?\"<>|]", "_");
+    while (name.getBytes(StandardCharsets.UTF_8).length > MAX_FILE_NAME_BYTES) {
+      name = name.substring(name.offsetByCodePoints(0, 1));
+    }
+    if (name.matches("[. ]*")) {
+      throw new ImportException("name is \"" + fileName + "\", expected a file name");
+    }
+    try (TemporaryDirectory directory = new TemporaryDirectory("")) {
+      Path file = directory.path.resolve(name);
+      Files.copy(content, file);
+      return directory.importFile(file, options);
     }
   }
 

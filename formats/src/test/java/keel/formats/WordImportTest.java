@@ -147,6 +147,7 @@ class WordImportTest {
     "Normal, Note – hot., note",
     "Normal, WARNING The pipe is hot., warning",
     "FootnoteText, Hot., para",
+    "Normal, Note, para",
     "Normal, Note the reading., para",
     "Normal, Warning lamps are red., para"
   })
@@ -232,6 +233,25 @@ class WordImportTest {
                 """));
     assertThat(printManual(manual))
         .endsWith("10^(-3) 5 µm ±2 \u20114 [deleted: 45] 50 ((a+b)/(d^(2)))");
+  }
+
+  @Test
+  void raisedLineIsNoExponent() throws IOException {
+    String raised = "<w:position w:val='6'/>";
+    assertThat(
+            printManual(
+                word.importBody(
+                    formatParagraph(formatRun("Tighten to 1", raised) + formatRun("20", raised)))))
+        .endsWith("Tighten to 120");
+  }
+
+  @Test
+  void unknownNumberFormatIsReported() throws IOException {
+    word.addNumbering("russianLower %1)");
+    assertThat(word.importBody(formatItem(0, "Drain.")).warnings())
+        .singleElement()
+        .asString()
+        .contains("russianLower become 1, 2, 3");
   }
 
   @Test

@@ -19,6 +19,10 @@ public record ImportOptions(
     LongConsumer progressListener,
     @Nullable Consumer<String> missingFileListener,
     @Nullable TrackedChanges trackedChanges) {
+  /** The limit for the content of a Word file or a ZIP archive, whose nodes take far more heap. */
+  public static final long MAX_EXPANDED_BYTES =
+      Math.min(1L << 30, Runtime.getRuntime().maxMemory() / 16);
+
   public static final ImportOptions DEFAULT = new ImportOptions(null, _ -> {}, null);
 
   public ImportOptions(

@@ -61,7 +61,7 @@ public final class PictureImporter {
           List.of(),
           pictures);
     } catch (PictureFiles.UnsupportedException e) {
-      throw new IOException(file + " " + e.getMessage(), e);
+      throw new ImportException(file + " " + e.getMessage());
     }
   }
 

@@ -60,17 +60,13 @@ final class Admonitions {
           !result.isEmpty() && result.getLast().kind() == Block.Kind.ADMONITION
               ? result.getLast().node()
               : null;
-      boolean isBare =
-          open != null
-              && open.getChildren().size() == 1
-              && SIGNAL_WORD.matcher(Block.collectText(open)).matches();
       if (open != null
           && block.kind() == Block.Kind.ADMONITION
           && node.name.equals(open.name)
           && findSignalType(Block.collectText(node.getChildren().getFirst())).isEmpty()) {
         open.getChildren().addAll(node.getChildren());
       } else if (open != null
-          && isBare
+          && isBare(open)
           && block.kind() == Block.Kind.OTHER
           && node.name.equals("para")) {
         open.getChildren().add(node);
@@ -78,6 +74,17 @@ final class Admonitions {
         result.add(block);
       }
     }
+    // Such a word is a column heading, or labels a blank to fill in.
+    result.replaceAll(
+        block ->
+            block.node().name.equals("note") && isBare(block.node())
+                ? Block.fromNode(block.node().getChildren().getFirst(), Block.Kind.OTHER)
+                : block);
     return result;
+  }
+
+  private static boolean isBare(XmlNode admonition) {
+    return admonition.getChildren().size() == 1
+        && SIGNAL_WORD.matcher(Block.collectText(admonition)).matches();
   }
 }

@@ -41,7 +41,7 @@ final class Conversion {
     report = new ImportReport(file);
     revisions = new Revisions(trackedChanges);
     styles = new Styles(parseRelatedPart(mainPart, "styles"));
-    numbering = new Numbering(parseRelatedPart(mainPart, "numbering"), styles);
+    numbering = new Numbering(parseRelatedPart(mainPart, "numbering"), styles, report);
     references = new CrossReferences(report);
     listNumbers = new ListNumbers(report);
   }

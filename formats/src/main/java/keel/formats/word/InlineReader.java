@@ -21,6 +21,9 @@ final class InlineReader {
   private InlineBuilder output = new InlineBuilder();
   private String paragraphStyleId = "";
 
+  /** How far the first text of the paragraph is raised, since a whole line may be. */
+  private int baselineOffset;
+
   InlineReader(Conversion conversion, Part part) {
     this.conversion = conversion;
     this.part = part;
@@ -30,6 +33,12 @@ final class InlineReader {
   void readParagraph(WordElement paragraph, InlineBuilder builder) throws IOException {
     output = builder;
     paragraphStyleId = paragraph.getChild("pPr").getChild("pStyle").getValue();
+    baselineOffset =
+        paragraph.children().stream()
+            .filter(run -> !run.getChild("t").text().isBlank())
+            .findFirst()
+            .map(run -> resolveOwnProperties(run).findProperty("position").parseInteger("val", 0))
+            .orElse(0);
     readChildren(paragraph, null);
     if (!hiddenText.toString().isBlank()) {
       conversion.report.addWarning(
@@ -158,6 +167,11 @@ final class InlineReader {
     output.addObject(footnote);
   }
 
+  private Styles.Properties resolveOwnProperties(WordElement run) {
+    WordElement direct = run.getChild("rPr");
+    return conversion.styles.resolveProperties(direct, "rPr", direct.getChild("rStyle").getValue());
+  }
+
   /** Emphasis that a paragraph's style gives to all its text is layout, and is not listed. */
   private List<Format> listFormats(
       WordElement run, Styles.Properties properties, @Nullable Format hyperlink) {
@@ -171,9 +185,7 @@ final class InlineReader {
     if (link != null) {
       formats.add(link);
     }
-    WordElement direct = run.getChild("rPr");
-    Styles.Properties own =
-        conversion.styles.resolveProperties(direct, "rPr", direct.getChild("rStyle").getValue());
+    Styles.Properties own = resolveOwnProperties(run);
     if (own.findProperty("b").isEnabled()) {
       formats.add(Format.BOLD);
     }
@@ -185,7 +197,10 @@ final class InlineReader {
     }
     String alignment = properties.findProperty("vertAlign").getValue();
     int offset = own.findProperty("position").parseInteger("val", 0);
-    offset = offset != 0 && run.collectText().length() <= MAX_OFFSET_SCRIPT_LENGTH ? offset : 0;
+    offset =
+        offset != 0 && run.collectText().length() <= MAX_OFFSET_SCRIPT_LENGTH
+            ? offset - baselineOffset
+            : 0;
     if (alignment.equals("superscript") || offset >= MIN_SCRIPT_OFFSET) {
       formats.add(Format.SUPERSCRIPT);
     } else if (alignment.equals("subscript") || offset <= -MIN_SCRIPT_OFFSET) {

@@ -58,9 +58,11 @@ final class Numbering {
   private final Map<String, Map<Integer, Counter>> countersByList = new HashMap<>();
   private final Set<String> usedOverrides = new HashSet<>();
   private final Styles styles;
+  private final ImportReport report;
 
-  Numbering(WordElement root, Styles styles) {
+  Numbering(WordElement root, Styles styles, ImportReport report) {
     this.styles = styles;
+    this.report = report;
     root.listChildren("num").forEach(num -> instances.put(num.getAttribute("numId"), num));
     root.listChildren("abstractNum")
         .forEach(
@@ -136,6 +138,11 @@ final class Numbering {
             .strip();
     if (label.isEmpty() && !formatName.equals("bullet")) {
       return null;
+    }
+    if (!shownLevels.isEmpty()
+        && !NUMERATIONS.containsKey(formatName)
+        && !formatName.matches("(decimal(Zero)?|none)?")) {
+      report.addWarning("numbers of the format " + formatName + " become 1, 2, 3");
     }
     String words = template.replaceAll("(?i)%[1-9]|step|[^\\p{L}\\d]", "");
     boolean isLiteral =

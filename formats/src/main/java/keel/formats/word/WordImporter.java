@@ -12,10 +12,6 @@ import keel.formats.importer.ImportedManual;
 
 /** Recognizes and imports Word files. Loading this class loads none of Apache POI. */
 public final class WordImporter {
-  /** The parsed parts and their nodes take up to ten times the expanded size. */
-  private static final long MAX_EXPANDED_BYTES =
-      Math.min(1L << 30, Runtime.getRuntime().maxMemory() / 16);
-
   private static final String ZIP_SIGNATURE = "PK\3\4";
 
   /** Starts the binary format of Word 97, and an encrypted document of any version. */
@@ -45,7 +41,8 @@ public final class WordImporter {
       throw new ImportException(file + ": a Word document must be a regular file, not a pipe");
     }
     try (Archive archive =
-        PoiClassLoader.OPENER.openFile(file, MAX_EXPANDED_BYTES, options.progressListener())) {
+        PoiClassLoader.OPENER.openFile(
+            file, ImportOptions.MAX_EXPANDED_BYTES, options.progressListener())) {
       return new Conversion(file, archive.getMainPart(), options.trackedChanges())
           .convertDocument();
     } catch (ImportException e) {

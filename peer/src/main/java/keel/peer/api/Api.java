@@ -18,6 +18,7 @@ import keel.peer.api.control.ControlApi;
 import keel.peer.api.edit.BlobResource;
 import keel.peer.api.edit.EditSubmissionResource;
 import keel.peer.api.edit.EditVisibilityResource;
+import keel.peer.api.edit.FileImportResource;
 import keel.peer.api.edit.ImportResource;
 import keel.peer.api.edit.TableEditResource;
 import keel.peer.api.editor.EditorApi;
@@ -54,6 +55,8 @@ public final class Api {
     router.addRoute(GET, "/export/digest", withRetry.apply(exports::sendDigest));
     ImportResource imports = new ImportResource(context, dataDirectory);
     router.addRoute(POST, "/import", withRetry.apply(imports));
+    router.addRoute(
+        POST, "/import/file", withRetry.apply(new FileImportResource(context, imports)));
     router.addRoute(GET, "/import", withRetry.apply(imports::checkTarget));
     router.addRoute(GET, "/status", new StatusResource(context));
     RecoveryResource recovery = new RecoveryResource(context);

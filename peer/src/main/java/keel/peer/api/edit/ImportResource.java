@@ -45,22 +45,26 @@ public final class ImportResource implements Handler {
               + JsonReader.quoteValue(String.valueOf(fileName))
               + ", expected import-NUMBER.jsonl");
     }
-    ImportTarget target = parseTarget(exchange);
     exchange.runStepOn(
         context.requestWorker(),
         _ -> {
           context.blobs().awaitImportRecovery();
           List<NodeContent> subtrees = readSubtrees(fileName);
-          exchange.runStepOn(exchange.getEventLoop(), _ -> submitEdit(exchange, target, subtrees));
+          exchange.runStepOn(
+              exchange.getEventLoop(), _ -> sendReceipt(exchange, submitEdit(exchange, subtrees)));
         });
   }
 
   /** {@code GET /import}: fails as an import with that position, author and file size would. */
   public void checkTarget(Exchange exchange) {
+    checkImport(exchange, exchange.getIntParameter("byteCount", 0, 0, Integer.MAX_VALUE));
+    exchange.sendJson(_ -> {});
+  }
+
+  void checkImport(Exchange exchange, long byteCount) {
     parseTarget(exchange).createOperations(context.replica().getDocument(), List.of());
     authorizeImport(exchange);
-    checkSize(exchange.getIntParameter("byteCount", 0, 0, Integer.MAX_VALUE));
-    exchange.sendJson(_ -> {});
+    checkSize(byteCount);
   }
 
   private String authorizeImport(Exchange exchange) {
@@ -83,7 +87,10 @@ public final class ImportResource implements Handler {
 
   private static ImportTarget parseTarget(Exchange exchange) {
     String parent = exchange.getQueryParameter("parent");
-    return new ImportTarget(parent == null ? "root" : parent, exchange.getQueryParameter("after"));
+    return new ImportTarget(
+        parent == null ? "root" : parent,
+        exchange.getQueryParameter("after"),
+        exchange.getQueryParameter("before"));
   }
 
   private List<NodeContent> readSubtrees(String fileName) throws IOException {
@@ -98,14 +105,13 @@ public final class ImportResource implements Handler {
     }
   }
 
-  private void submitEdit(Exchange exchange, ImportTarget target, List<NodeContent> subtrees) {
+  CompletableFuture<EditReceipt> submitEdit(Exchange exchange, List<NodeContent> subtrees) {
     String author = authorizeImport(exchange);
-    List<Operation> operations = target.createOperations(context.replica().getDocument(), subtrees);
-    sendReceipt(
-        exchange,
-        context
-            .replica()
-            .submitEdit(author, operations, EditSubmissionResource.getIdempotencyKey(exchange)));
+    List<Operation> operations =
+        parseTarget(exchange).createOperations(context.replica().getDocument(), subtrees);
+    return context
+        .replica()
+        .submitEdit(author, operations, EditSubmissionResource.getIdempotencyKey(exchange));
   }
 
   private void sendReceipt(Exchange exchange, CompletableFuture<EditReceipt> saved) {
