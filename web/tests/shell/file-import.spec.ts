@@ -46,14 +46,14 @@ test("a dropped Word file asks about tracked changes, lists omissions and can be
   const [peer, colleague] = await startPeers(SMALL_MANUAL);
   const page = await openEditor(peer, "Ada");
   await expectRows(page, INITIAL_ROWS);
-  await dropFiles(page, "Hull", 0.9, { "Pump.docx": TRACKED_DOCUMENT });
+  await dropFiles(page, "1 Hull", 0.9, { "Pump.docx": TRACKED_DOCUMENT });
   await expect(page.getByRole("dialog")).toContainText(
     "Pump.docx: the document has 2 tracked changes",
   );
   await page.keyboard.press("Escape");
   await expect(page.getByRole("dialog")).toBeHidden();
 
-  await dropFiles(page, "Hull", 0.9, { "Pump.docx": TRACKED_DOCUMENT });
+  await dropFiles(page, "1 Hull", 0.9, { "Pump.docx": TRACKED_DOCUMENT });
   await page.getByRole("button", { name: "Reject all" }).click();
   await expect(page.getByRole("dialog")).toContainText("the hidden text “Old value” is left out");
   await page.getByRole("dialog").getByRole("button", { name: "Close" }).click();
@@ -71,7 +71,7 @@ test("several dropped files keep their order, and a damaged one stops the rest",
   const [peer] = await startPeers(SMALL_MANUAL, 1);
   const page = await openEditor(peer, "Ada");
   await expectRows(page, INITIAL_ROWS);
-  await dropFiles(page, "Hull", 0.1, {
+  await dropFiles(page, "1 Hull", 0.1, {
     "a.xml": formatChapter("Keel"),
     "b.xml": formatChapter("Bow"),
   });
