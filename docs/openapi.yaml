@@ -397,6 +397,7 @@ paths:
         - { name: author, in: query, schema: { type: string } }
         - { name: parent, in: query, schema: { type: string, default: root } }
         - { name: after, in: query, schema: { type: string } }
+        - { name: before, in: query, description: Instead of `after`, schema: { type: string } }
       responses:
         "200": { description: The position is valid, content: { application/json: { schema: { type: object } } } }
         default: { $ref: "#/components/responses/Error" }
@@ -410,6 +411,7 @@ paths:
         - { name: file, in: query, required: true, schema: { type: string, pattern: '^import-[0-9]+\.jsonl$' } }
         - { name: parent, in: query, schema: { type: string, default: root } }
         - { name: after, in: query, schema: { type: string } }
+        - { name: before, in: query, description: Instead of `after`, schema: { type: string } }
         - { name: author, in: query, schema: { type: string, maxLength: 200 } }
       responses:
         "200":
@@ -417,6 +419,36 @@ paths:
           content:
             application/json:
               schema: { type: object, required: [edit, createdCount], properties: { edit: { type: string }, createdCount: { type: integer } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/import/file:
+    post:
+      operationId: importFile
+      summary: Insert, as one edit, a Word, XML, JSON Lines, ZIP or picture file of up to 16 MiB
+      description: The file can refer to no other, except within a ZIP archive. One file is converted at a time; another gets 503.
+      parameters:
+        - { $ref: "#/components/parameters/IdempotencyKey" }
+        - { name: name, in: query, required: true, description: The name of the file, schema: { type: string } }
+        - { name: parent, in: query, schema: { type: string, default: root } }
+        - { name: after, in: query, schema: { type: string } }
+        - { name: before, in: query, description: Instead of `after`, schema: { type: string } }
+        - { name: author, in: query, schema: { type: string, maxLength: 200 } }
+        - { name: trackedChanges, in: query, schema: { type: string, enum: [accept, reject] } }
+      requestBody:
+        required: true
+        content: { application/octet-stream: {} }
+      responses:
+        "200":
+          description: "`node` is the root of the import, and `warnings` says what was left out or changed"
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [edit, node, createdCount, warnings]
+                properties:
+                  edit: { type: string }
+                  node: { type: string }
+                  createdCount: { type: integer }
+                  warnings: { type: array, items: { type: string } }
         default: { $ref: "#/components/responses/Error" }
   /api/v1/status:
     get:

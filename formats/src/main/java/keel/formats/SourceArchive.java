@@ -32,14 +32,17 @@ final class SourceArchive {
 
   static ImportedManual importArchive(Path archive, ImportOptions options) throws IOException {
     try (TemporaryDirectory directory = new TemporaryDirectory(archive + "/")) {
-      Path mainFile = selectMainFile(archive, extractFiles(archive, directory.path));
-      return directory.importFile(
-          mainFile,
-          new ImportOptions(
-              directory.path,
-              options.progressListener(),
-              options.missingFileListener(),
-              options.trackedChanges()));
+      List<Path> files = extractFiles(archive, directory.path);
+      Path mainFile = selectMainFile(archive, files);
+      ImportedManual manual = directory.importFile(mainFile, options);
+      List<String> warnings = new ArrayList<>(manual.warnings());
+      if (files.size() > 1) {
+        warnings.addFirst(
+            "%s: only %s and the files that it refers to are imported"
+                .formatted(archive, getName(mainFile)));
+      }
+      return new ImportedManual(
+          manual.root(), manual.deletedIndexes(), manual.pictures(), warnings);
     }
   }
 

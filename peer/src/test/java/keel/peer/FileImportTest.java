@@ -49,7 +49,9 @@ class FileImportTest {
         assertThat(reply).isEqualTo(first);
         assertThat(peer.getChildren("root")).containsExactly(reply.get("node").asText());
         assertThat(PeerFixture.listStrings(reply.get("warnings")))
-            .singleElement()
+            .hasSize(2)
+            .startsWith("a.zip: only main.ditamap and the files that it refers to are imported")
+            .last()
             .asString()
             .startsWith("a.zip/pumps/topics/a.dita:1: the picture \"b.png\"");
         assertThat(peer.exportDocument("html")).contains("50 Nm", "data:image/svg+xml");

@@ -69,6 +69,7 @@ class OpenApiTest {
       createConflicts(client, first, second, ids);
       callQueries(client, edit, ids);
       callBlobRoutes(client, first);
+      callFileImport(client, first);
       callReview(client);
       String lastEdit = callCommands(client, edit, ids, data);
       checkEvents(client, events.body(), lastEdit);
@@ -219,6 +220,17 @@ class OpenApiTest {
         {"id": 2, "parent": 1, "type": "chapter"}
         """);
     return client.callApi("POST /import?file=import-1.jsonl", "", null).get("edit").asText();
+  }
+
+  private static void callFileImport(OpenApiClient client, PeerFixture peer) throws Exception {
+    HttpResponse<String> imported =
+        PeerFixture.CLIENT.send(
+            peer.createRequest("/import/file?name=a.xml")
+                .POST(BodyPublishers.ofString("<chapter/>"))
+                .build(),
+            BodyHandlers.ofString());
+    assertThat(imported.statusCode()).isEqualTo(200);
+    client.checkResponse("POST /api/v1/import/file", imported);
   }
 
   private static void callBlobRoutes(OpenApiClient client, PeerFixture peer) throws Exception {

@@ -44,6 +44,8 @@ class PeopleApiTest extends PeopleFixture {
       peer.sendPost(request.getKey(), request.getValue())
           .assertError(403, "sign_in_required", "signed-in");
     }
+    peer.sendPost("/import/file?name=a.xml", "<para/>")
+        .assertError(403, "sign_in_required", "signed-in");
     peer.sendGet("/import").assertError(403, "sign_in_required", "signed-in");
     assertThat(peer.sendPost("/edits", INSERT).getJson()).as("a retry").isEqualTo(inserted);
     assertThat(peer.getStatus().get("version")).isEqualTo(version);
