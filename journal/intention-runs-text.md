@@ -63,3 +63,16 @@ The causes are read from the minimized histories, and no fix has confirmed them.
 | `traced_characters` | 16036065, 20002265 (of earlier runs) | live | The same | Conflict | Yes, likewise |
 
 In the first five rows, choosing the faulty side as it is gives a wrong text: the reviewer must combine the sides.
+
+## Repeated at `2e3a9fb6`
+
+All 15 workloads other than `hot_paragraph` ran 50,000 histories with each clock, from the same first seed. Only the lowest seed of each rule was printed; each of those is in the table above.
+
+| Workload | Live | Offline |
+| --- | --- | --- |
+| `sentences` | 1 | 2 |
+| `characters` | 4 | 3 |
+| `traced_words` | 1 | 1 |
+| `traced_characters` | 4 | 3 |
+| `surrogate_pairs` | 3 | 2 |
+| The other ten | 0 | 0 |

@@ -55,3 +55,5 @@ That undo writes no crossing, as `findPath` needs a visible parent, so `hasArriv
 **`structure` 300044182 is still silent,** the only one of 100,000 live `structure` histories. It was replayed, but no fix was built.
 B and C split at one point, and C inserts a step before its part. B's part is deleted; A restores it, while B restores C's part and undoes that.
 After the merge, C's part has the children and precedes the insert. It probably takes the position of A's restore, whose author had not seen the insert; that is not confirmed.
+
+The first fix of 300036201 also skipped the immediate redo of a move out of a retained parent (`structure` 64867). It now applies only once that parent is live.

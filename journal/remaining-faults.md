@@ -16,7 +16,7 @@ replayed 14 checker seeds; the other verdicts rest on the tests' source and the 
 | Typing or undo at one paragraph's start fuses words, in 9 of 50 random runs (added in `36a11d17`) | Listed, but in plain use, and no test shows that the sides are whole. | That test, or a fix. |
 | `structure` 300044182: a restored part of two equal splits passes an insert | It is silent, and no fix was built. The known issue that said "1 of 8,000" now names only this; [the other silent seed is fixed](intention-runs-tree.md#the-two-silent-seeds). | List a `changed_order`. |
 
-[`hot_paragraph`](intention-runs-sides.md) has five doubled tokens in 100,000 histories. Two are traced to listed sides; the seeds of the other three are unknown.
+[`hot_paragraph`](intention-runs-sides.md) has five doubled tokens in 100,000 histories. Four are traced to listed sides; one offline seed is unknown.
 The Lean replay [checks resumed joins again](replaced-tests.md#two-checks-restored), apart from spaces; no theorem covers them.
 
 ## May stay

@@ -411,12 +411,13 @@ record Crossings(EditContext edit) {
 
   /**
    * Returns whether this author's last crossing of {@code node} still ends at {@code destination}.
-   * An undo into a deleted parent writes no crossing.
+   * An undo into a deleted parent writes no crossing. That matters once the parent is live again.
    */
   private boolean hasUnrecordedReturn(Node node, Entry.Placement destination) {
-    return findLastMove(node, destination.family())
-        .filter(last -> last.endsAt(destination.key()))
-        .isPresent();
+    return edit.nodes.getOwner(node.placement).state == NodeState.LIVE
+        && findLastMove(node, destination.family())
+            .filter(last -> last.endsAt(destination.key()))
+            .isPresent();
   }
 
   private Optional<Entry.Crossing> findLastMove(Node node, long family) {
