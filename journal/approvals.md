@@ -22,6 +22,16 @@ No rejected option was built; the reasons against them are reasoned, not measure
 | The index of reference targets | Built for the state that is hashed | The editor's background index may be outdated, and would then show "approved" after a new key definition. The price is a walk of the manual for a section with imported references. |
 | A superseded approval | Ended by any authentic decision, even an invalid one | Reviving it would show an old value as approved after its successor's signer was demoted. |
 
+## Faults found in use
+
+| Fault | Fix | Rejected |
+| --- | --- | --- |
+| A proposal replaced its whole quote with plain text, so 10³ became 103. | Equal words at the ends of a marked quote stay. A mark over all the rest is kept, and any other mark or object refuses it. | Trimming characters turns "open" → "not open" into an insertion, which two peers could both apply. |
+| The conditions around an inherited warning were printed but not hashed. | They are lines of the subsection. Other sections keep their hashes. | Hashing the enclosing nodes would outdate approvals for text that is not printed. |
+| A rejection of other content superseded the rejection that blocked a concurrent approval. | Only an approval, or a rejection of the same content, supersedes a rejection. | Also superseding the blocked approval fails if it arrives after the second rejection. |
+| A picture that the approver's peer lacked could be approved. | Signing needs its blob. The status does not, so peers agree on it. | |
+| A referenced title with an open conflict was printed as approved. | While a value conflict is open, a section is read again with the export's conflict notes, and must be equal. That second reading was not timed. | Checking link targets misses a title in a child node, and counts conflicts that are not printed. |
+
 ## Cost
 
 Two peers on 6 cores of a very busy machine (load average about 60 on 32 cores), each with a generated manual of 400,000 nodes, measured alternately through HTTP after a restart.

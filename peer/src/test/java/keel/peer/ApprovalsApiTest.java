@@ -3,9 +3,13 @@ package keel.peer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.List;
+import keel.core.Blob;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ApprovalsApiTest extends ApprovalFixture {
   @Test
@@ -90,6 +94,101 @@ class ApprovalsApiTest extends ApprovalFixture {
       assertThat(getReview(peer, section).at("/unapproved/0/changes")).as(change).isNotEmpty();
       applyEdit("{'op':'undo','edit':%s}", edit.get("edit"));
       assertThat(getStatus(section)).as(change).isEqualTo("approved");
+    }
+  }
+
+  @Test
+  void conditionAroundAnInheritedWarningCounts() throws Exception {
+    String enclosing =
+        applyEdit(
+                """
+                {'op':'insert','parent':'%s','after':null,'node':{'type':'para',
+                  'attributes':{'condition':'Mk1'},'children':[{'type':'warning','text':'Lock it'}]}}""",
+                chapter)
+            .at("/created/0")
+            .asText();
+    approveSection(chapter);
+
+    applyEdit("{'op':'text','node':'%s','offset':0,'delete':0,'insert':'First'}", enclosing);
+    assertThat(getStatus(section)).isEqualTo("approved");
+    applyEdit("{'op':'setAttribute','node':'%s','name':'condition','value':'Mk2'}", enclosing);
+    assertThat(getStatus(section)).isEqualTo("changed");
+    assertThat(getReview(peer, section).at("/unapproved/0/changes").toString()).contains("Mk2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rejectionOfOtherContentKeepsAConcurrentRejection(boolean precedesMerge) throws Exception {
+    try (PeerFixture second =
+        PeerFixture.startPeer(directory.resolve("second"), peer.getInvitation())) {
+      String token = enrolPerson(second, approverCode);
+      second.waitUntilIdentical(peer);
+      second.setOnline(false);
+      postDecision(second, token, section, "approved").getJson();
+      postDecision(peer, approver, section, "rejected").getJson();
+      if (!precedesMerge) {
+        second.setOnline(true);
+        second.waitUntilIdentical(peer);
+      }
+      JsonNode edit = setTorque(55);
+      postDecision(peer, approver, section, "rejected").getJson();
+      applyEdit("{'op':'undo','edit':%s}", edit.get("edit"));
+      second.setOnline(true);
+      second.waitUntilIdentical(peer);
+
+      assertThat(getStatus(section)).isEqualTo("draft");
+      approveSection(section);
+      assertThat(getStatus(section)).isEqualTo("approved");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void approvalRequiresTheBlobOfEachPicture(boolean isInherited) throws Exception {
+    byte[] svg = "<svg xmlns='http://www.w3.org/2000/svg'/>".getBytes(StandardCharsets.UTF_8);
+    applyEdit(
+        "{'op':'insert','parent':'%s','node':{'type':'image','attributes':{'blob':'%s'}}}",
+        isInherited ? warning : section, Blob.fromContent("image/svg+xml", svg).sha256());
+
+    postDecision(peer, approver, section, "approved").assertError(400, "bad_request", "picture");
+    assertThat(getReview(peer, section).at("/unapproved/0/obstacle").asText()).contains("picture");
+
+    peer.sendRequest(
+            peer.createBlobRequest("image/svg+xml", svg)
+                .setHeader("Authorization", "Bearer " + author))
+        .getJson();
+    approveSection(section);
+    assertThat(getStatus(section)).isEqualTo("approved");
+  }
+
+  @Test
+  void conflictInAReferencedTitleSuspendsTheApproval() throws Exception {
+    String target =
+        applyEdit("{'op':'insert','parent':'root','node':{'type':'chapter','label':'Use 50'}}")
+            .at("/created/0")
+            .asText();
+    applyEdit(
+        "{'op':'insert','parent':'%s','node':{'type':'xref','attributes':{'keel-target':'%s'}}}",
+        section, target);
+    JsonNode authorCode = addPerson("Cy", "author");
+    try (PeerFixture second =
+        PeerFixture.startPeer(directory.resolve("second"), peer.getInvitation())) {
+      String secondAuthor = enrolPerson(second, authorCode);
+      String secondApprover = enrolPerson(second, approverCode);
+      second.waitUntilIdentical(peer);
+      second.setOnline(false);
+      String relabel = "{'operations':[{'op':'relabel','node':'" + target + "','label':'Use ";
+      postAs(peer, author, "/edits", relabel + "55'}]}").getJson();
+      postAs(second, secondAuthor, "/edits", relabel + "60'}]}").getJson();
+      approveSection(section);
+      postDecision(second, secondApprover, section, "approved").getJson();
+      second.setOnline(true);
+      second.waitUntilIdentical(peer);
+
+      assertThat(getStatus(section)).isEqualTo("changed");
+      postDecision(peer, approver, section, "approved").assertError(400, "bad_request", "conflict");
+      postAs(peer, author, "/edits", relabel + "55'}]}").getJson();
+      assertThat(getStatus(section)).isEqualTo("approved");
     }
   }
 

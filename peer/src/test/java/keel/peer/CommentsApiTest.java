@@ -7,6 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CommentsApiTest extends PeopleFixture {
   private String section;
@@ -111,6 +113,46 @@ class CommentsApiTest extends PeopleFixture {
     peer.sendPost(path, "{'author':'Ben'}").assertError(409, "stale_revision", "has changed");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "103 Pa, 103 kPa, 8, 9, 3",
+    "Limit 103, Maximum 103, 8, 9, 3",
+    "3, 12, 8, 9, 12",
+    "103 Pa, 25 Pa, 6, 12, 25 Pa",
+    "103, 25, 0, 13, Limit 25 Pa."
+  })
+  void proposalPreservesMarks(
+      String quote, String replacement, int from, int to, String expectedMarkedText)
+      throws Exception {
+    String node = insertMarkedParagraph("Limit 103 Pa.", from, to);
+
+    applyProposal(node, quote, replacement).getJson();
+
+    String text = peer.getNode(node).get("text").asText();
+    assertThat(text).isEqualTo("Limit 103 Pa.".replace(quote, replacement));
+    assertThat(peer.getNode(node).get("marks"))
+        .map(mark -> text.substring(mark.get("from").asInt(), mark.get("to").asInt()))
+        .containsExactly(expectedMarkedText);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Limit 103 Pa., 103, 104",
+    "Limit 103 Pa., 103 Pa, about 103 kPa",
+    "Limit 103 Pa., 3, 3 or more",
+    "Look at \uFFFC now., \uFFFC, it"
+  })
+  void proposalThatWouldLoseAMarkOrObjectIsRefused(String text, String quote, String replacement)
+      throws Exception {
+    String node = insertMarkedParagraph(text, 8, 9);
+    JsonNode expected = peer.getNode(node).get("marks");
+
+    applyProposal(node, quote, replacement).assertError(400, "bad_request", "formatting");
+
+    assertThat(peer.getNode(node).get("text").asText()).isEqualTo(text);
+    assertThat(peer.getNode(node).get("marks")).isEqualTo(expected);
+  }
+
   @Test
   void malformedCommentsAreRefused() throws Exception {
     String path = "/nodes/" + paragraph + "/comments";
@@ -144,6 +186,21 @@ class CommentsApiTest extends PeopleFixture {
     assertThat(getAs(peer, other, "/comments?mine=true").get("items")).isEmpty();
     postAs(peer, author, thread + "/replies", "{'text':'@cy?'}").getJson();
     assertThat(getAs(peer, other, "/comments?mine=true").get("items")).hasSize(1);
+  }
+
+  private String insertMarkedParagraph(String text, int from, int to) throws Exception {
+    return peer.insertNode(
+            "root",
+            "{'type':'para','text':'%s','marks':[{'from':%d,'to':%d,'type':'superscript'}]}"
+                .formatted(text, from, to))
+        .getFirst();
+  }
+
+  private PeerFixture.Reply applyProposal(String node, String quote, String replacement)
+      throws Exception {
+    String id =
+        postComment(peer, node, "'quote':'%s','replacement':'%s'".formatted(quote, replacement));
+    return peer.sendPost("/comments/" + id + "/application", "{}");
   }
 
   private List<Object> readContents(List<String> paths) throws Exception {

@@ -5,6 +5,7 @@ import java.security.NoSuchAlgorithmException;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import keel.core.ByteWriter;
 import keel.core.Id;
@@ -25,6 +26,9 @@ public record SectionContent(
     List<Defect> defects,
     Map<String, Id> blobs) {
   private static final String HASH_VERSION = "1-";
+
+  /** Matches no user text, since a line's markup escapes the quotation marks in values. */
+  private static final Pattern PICTURE = Pattern.compile(" #picture=\"([0-9a-f]{64})\"");
 
   /**
    * One node. Only {@code text} and {@code markup} are hashed.
@@ -54,6 +58,17 @@ public record SectionContent(
       EMPTY_WARNING,
       MISSING_PART
     }
+  }
+
+  /** Returns the hashes of its {@link #blobs} and of the pictures in its inherited warnings. */
+  public List<String> listPrintedBlobs() {
+    return Stream.concat(
+            blobs.keySet().stream(),
+            lines.stream()
+                .filter(line -> line.markup.startsWith("inherited "))
+                .flatMap(line -> PICTURE.matcher(line.markup).results())
+                .map(match -> match.group(1)))
+        .toList();
   }
 
   /** Returns the hash that an approval names. docs/approvals.md specifies it. */

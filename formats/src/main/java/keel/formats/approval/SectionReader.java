@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import keel.core.DocumentView;
@@ -41,11 +42,13 @@ public final class SectionReader {
   private static final int MAX_REUSE_DEPTH = 50;
 
   /**
+   * @param parent the node that contains or reuses it; null for the section
    * @param warning the outermost enclosing warning, or null
    * @param isInProcedure a warning there applies to that procedure only
    */
   private record PendingNode(
       Id id,
+      @Nullable PendingNode parent,
       Presenter presenter,
       int depth,
       int reuseDepth,
@@ -64,7 +67,12 @@ public final class SectionReader {
 
   /** It builds its own index of targets on demand, since an outdated one could miss a change. */
   public SectionReader(DocumentView document) {
-    tree = new ManualTree(document);
+    this(document, UnaryOperator.identity());
+  }
+
+  /** {@code annotator} may change each node as it is read. */
+  public SectionReader(DocumentView document, UnaryOperator<NodeView> annotator) {
+    tree = new ManualTree(document, annotator);
     presenter = new Presenter(tree, () -> getTargets(document), /* omitsNumbers= */ true);
   }
 
@@ -159,15 +167,10 @@ public final class SectionReader {
 
     SectionContent readContent() {
       for (Presentation.Notice notice : presenter.listInheritedNotices(section)) {
-        lines.add(
-            new Line(
-                Objects.requireNonNullElse(notice.link().node(), section.id()),
-                notice.text(),
-                "inherited condition",
-                List.of()));
+        lines.add(createConditionLine(notice, "inherited condition"));
       }
       lines.addAll(warnings);
-      pending.push(new PendingNode(section.id(), presenter, 0, 0, null, false));
+      pending.push(new PendingNode(section.id(), null, presenter, 0, 0, null, false));
       while (!pending.isEmpty()) {
         visitNode(pending.pop());
       }
@@ -204,6 +207,9 @@ public final class SectionReader {
       if (!next.isInProcedure
           && (warning != null
               || presentation.notices().stream().anyMatch(each -> each.role() != Role.NOTE))) {
+        if (next.warning == null) {
+          addEnclosingConditions(next);
+        }
         warnings.add(
             new Line(node.id(), line.text(), "inherited " + line.markup(), line.targets()));
       }
@@ -227,13 +233,39 @@ public final class SectionReader {
       pushSuccessors(node, presentation, next, warning);
     }
 
+    /** Subsections print the conditions between this section and {@code warning} with it. */
+    private void addEnclosingConditions(PendingNode warning) {
+      for (PendingNode outer = warning.parent;
+          outer != null && outer.depth > 0;
+          outer = outer.parent) {
+        for (Presentation.Notice notice :
+            outer.presenter.listConditionNotices(tree.getNode(outer.id))) {
+          warnings.add(createConditionLine(notice, "inherited condition of " + warning.id));
+        }
+      }
+    }
+
+    private Line createConditionLine(Presentation.Notice notice, String markup) {
+      return new Line(
+          Objects.requireNonNullElse(notice.link().node(), section.id()),
+          notice.text(),
+          markup,
+          List.of());
+    }
+
     private void pushSuccessors(
         NodeView node, Presentation presentation, PendingNode next, @Nullable Id warning) {
       boolean isInProcedure = next.isInProcedure || presentation.role() == Role.STEPS;
       for (Id child : tree.getChildren(node).reversed()) {
         pending.push(
             new PendingNode(
-                child, next.presenter, next.depth + 1, next.reuseDepth, warning, isInProcedure));
+                child,
+                next,
+                next.presenter,
+                next.depth + 1,
+                next.reuseDepth,
+                warning,
+                isInProcedure));
       }
       if (presentation.reusedNode() != null) {
         List<Id> sources = new ArrayList<>(next.presenter.listFurtherReusedNodes(node));
@@ -242,7 +274,13 @@ public final class SectionReader {
         for (Id source : sources.reversed()) {
           pending.push(
               new PendingNode(
-                  source, reuse, next.depth + 1, next.reuseDepth + 1, warning, isInProcedure));
+                  source,
+                  next,
+                  reuse,
+                  next.depth + 1,
+                  next.reuseDepth + 1,
+                  warning,
+                  isInProcedure));
         }
       }
     }

@@ -255,22 +255,7 @@ public final class ManualIndex {
   }
 
   private NodeView annotateNode(NodeView node) {
-    List<Conflict> conflicts = getConflicts(node.id());
-    if (conflicts.isEmpty()) {
-      return node;
-    }
-    List<ConflictNotes.Dispute> disputes = ConflictNotes.listDisputes(conflicts);
-    InlineContent content =
-        ConflictNotes.annotateText(new InlineContent(node.text(), node.marks()), disputes);
-    return new NodeView(
-        node.id(),
-        node.parent(),
-        node.type(),
-        ConflictNotes.annotateLabel(node.label(), disputes),
-        content.text(),
-        node.attributes(),
-        content.marks(),
-        node.state());
+    return ConflictNotes.annotateNode(node, getConflicts(node.id()));
   }
 
   private TargetIndex getTargetIndex(Supplier<TargetIndex> targets) {

@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import keel.core.Conflict;
 import keel.core.Mark;
+import keel.core.NodeView;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,6 +74,24 @@ public final class ConflictNotes {
                                     Objects.requireNonNullElse(side.value(), ""), side.marks()))
                         .toList()))
         .toList();
+  }
+
+  /** Returns {@code node} with the notes of its {@code conflicts} in its label and text. */
+  public static NodeView annotateNode(NodeView node, List<Conflict> conflicts) {
+    if (conflicts.isEmpty()) {
+      return node;
+    }
+    List<Dispute> disputes = listDisputes(conflicts);
+    InlineContent content = annotateText(new InlineContent(node.text(), node.marks()), disputes);
+    return new NodeView(
+        node.id(),
+        node.parent(),
+        node.type(),
+        annotateLabel(node.label(), disputes),
+        content.text(),
+        node.attributes(),
+        content.marks(),
+        node.state());
   }
 
   public static String annotateLabel(String label, List<Dispute> disputes) {

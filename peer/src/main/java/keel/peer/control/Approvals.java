@@ -24,6 +24,7 @@ import keel.core.view.Annotations;
 import keel.formats.approval.SectionContent;
 import keel.formats.approval.SectionReader;
 import keel.formats.presentation.ManualTree;
+import keel.formats.xml.ConflictNotes;
 import keel.peer.people.People;
 import org.jspecify.annotations.Nullable;
 
@@ -66,6 +67,9 @@ public final class Approvals {
   private final Map<Id, List<Id>> subsections = new HashMap<>();
 
   private @Nullable Set<Id> disputedNodes;
+
+  /** Reads with the conflict notes of an export. Null if no conflict is over a value. */
+  private @Nullable SectionReader annotatingReader;
 
   /** {@code isComplete} is false while a join is unfinished, when conflicts may be unknown. */
   public Approvals(DocumentSnapshot snapshot, People people, boolean isComplete) {
@@ -127,15 +131,27 @@ public final class Approvals {
     return tree.listPath(tree.getNode(section)).stream().map(NodeView::id).toList();
   }
 
-  /** Returns why no approval of {@code content} counts, or null. */
-  public @Nullable String findObstacle(SectionContent content) {
+  /** Returns why a peer that has {@code storedBlobs} cannot approve {@code section}, or null. */
+  public @Nullable String findSigningObstacle(Id section, Set<String> storedBlobs) {
+    SectionContent content = reader.readSection(section);
+    return storedBlobs.containsAll(content.listPrintedBlobs())
+        ? findObstacle(section, content)
+        : "one of its pictures has not reached this computer";
+  }
+
+  /** Returns why no approval of {@code section}, which has {@code content}, counts, or null. */
+  private @Nullable String findObstacle(Id section, SectionContent content) {
     if (content.isIncomplete()) {
       return "a deleted part is missing from it";
     }
     Set<Id> disputed = getDisputedNodes();
-    return content.lines().stream()
-            .anyMatch(line -> disputed.contains(line.node()) && !line.isSubsection())
-        ? "it has an open conflict"
+    if (content.lines().stream()
+        .anyMatch(line -> disputed.contains(line.node()) && !line.isSubsection())) {
+      return "it has an open conflict";
+    }
+    return annotatingReader != null
+            && !annotatingReader.readSection(section).lines().equals(content.lines())
+        ? "it refers to a title or text that has an open conflict"
         : null;
   }
 
@@ -210,7 +226,7 @@ public final class Approvals {
     SectionContent content = reader.readSection(section);
     String hash = SectionContent.hashLines(content.lines());
     for (Decision approval : approvals.reversed()) {
-      if (approval.leaf().contentHash().equals(hash) && findObstacle(content) == null) {
+      if (approval.leaf().contentHash().equals(hash) && findObstacle(section, content) == null) {
         subsections.put(section, List.copyOf(content.warningsBySubsection().keySet()));
         return new OwnStatus(Status.APPROVED, approval);
       }
@@ -218,16 +234,31 @@ public final class Approvals {
     return new OwnStatus(Status.CHANGED, approvals.getLast());
   }
 
-  /** A conflict of a deleted node counts for its nearest visible ancestor. */
+  /**
+   * A conflict of a deleted node counts for its nearest visible ancestor. The first call also
+   * initializes {@link #annotatingReader}.
+   */
   private Set<Id> getDisputedNodes() {
     if (disputedNodes == null) {
       disputedNodes = new HashSet<>();
+      Map<Id, List<Conflict>> valueConflicts = new HashMap<>();
       for (Conflict conflict : snapshot.listConflicts()) {
+        if (conflict.kind().isOverValue()) {
+          valueConflicts.computeIfAbsent(conflict.node(), _ -> new ArrayList<>()).add(conflict);
+        }
         NodeView node = tree.getNode(conflict.node());
         while (!node.state().isVisible()) {
           node = tree.getNode(Objects.requireNonNull(node.parent()));
         }
         disputedNodes.add(node.id());
+      }
+      if (!valueConflicts.isEmpty()) {
+        annotatingReader =
+            new SectionReader(
+                snapshot,
+                node ->
+                    ConflictNotes.annotateNode(
+                        node, valueConflicts.getOrDefault(node.id(), List.of())));
       }
     }
     return disputedNodes;

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import keel.core.Id;
@@ -38,9 +39,14 @@ public record DecisionPlanner(
    * Returns the operations of each edit; none if nothing would change.
    *
    * @param seenHash the {@link #hashSections} that the approver saw; a withdrawal needs none
+   * @param storedBlobs the hashes of this peer's pictures
    */
   public List<List<Operation>> planEdits(
-      PersonalSigner signer, Decision.Verdict verdict, String seenHash, String reason)
+      PersonalSigner signer,
+      Decision.Verdict verdict,
+      String seenHash,
+      String reason,
+      Set<String> storedBlobs)
       throws AccessException {
     if (!signer.person().mayApprove(approvals.listPathIds(section))) {
       throw new AccessException(
@@ -69,7 +75,7 @@ public record DecisionPlanner(
       }
       boolean isSelfApproval = false;
       if (verdict == Decision.Verdict.APPROVED) {
-        checkObstacles(id, content);
+        checkObstacles(id, storedBlobs);
         contents.put(
             id,
             ApprovedContent.fromLines(
@@ -109,8 +115,8 @@ public record DecisionPlanner(
     };
   }
 
-  private void checkObstacles(Id id, SectionContent content) {
-    String obstacle = approvals.findObstacle(content);
+  private void checkObstacles(Id id, Set<String> storedBlobs) {
+    String obstacle = approvals.findSigningObstacle(id, storedBlobs);
     if (obstacle != null) {
       Presenter presenter = approvals.reader.presenter;
       throw new InvalidOperationException(
@@ -120,16 +126,24 @@ public record DecisionPlanner(
     }
   }
 
-  /** The rejection of a change keeps the earlier approval, so a revert makes that count again. */
+  /**
+   * The rejection of a change keeps the earlier approval, so a revert makes that count again. A
+   * rejection blocks concurrent approvals of its content, so only an approval or another rejection
+   * of that content supersedes it.
+   */
   private static List<String> listSupersededIds(
       Decision.Verdict verdict, String contentHash, Approvals.Review review) {
     Stream<Decision> decisions =
         review.decisions().stream()
             .filter(
                 each ->
-                    verdict != Decision.Verdict.REJECTED
-                        || each.leaf().verdict() != Decision.Verdict.APPROVED
-                        || each.leaf().contentHash().equals(contentHash));
+                    switch (verdict) {
+                      case APPROVED -> true;
+                      case REJECTED ->
+                          each.leaf().verdict() == Decision.Verdict.WITHDRAWN
+                              || each.leaf().contentHash().equals(contentHash);
+                      case WITHDRAWN -> each.leaf().verdict() != Decision.Verdict.REJECTED;
+                    });
     List<Message> requests = verdict == Decision.Verdict.WITHDRAWN ? List.of() : review.requests();
     return Stream.concat(
             decisions.map(Decision::id), requests.stream().map(each -> each.id().toString()))

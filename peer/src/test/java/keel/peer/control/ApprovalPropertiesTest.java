@@ -321,7 +321,9 @@ class ApprovalPropertiesTest {
         new PersonalSigner(approvals.people, person, site.key.credential(), site.key.key());
     List<List<Operation>> planned;
     try {
-      planned = planner.planEdits(signer, verdict, planner.hashSections((_, _) -> {}), "Reason");
+      planned =
+          planner.planEdits(
+              signer, verdict, planner.hashSections((_, _) -> {}), "Reason", Set.of());
     } catch (InvalidOperationException refusal) {
       assertThat(refusal).hasMessageContaining("cannot be approved");
       return;

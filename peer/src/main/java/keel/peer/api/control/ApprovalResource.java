@@ -4,6 +4,8 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import keel.core.Id;
 import keel.formats.approval.SectionContent;
 import keel.formats.approval.SectionContent.Line;
@@ -37,6 +39,7 @@ record ApprovalResource(ApiContext context, PresentationQueries queries) impleme
     History history = context.pastStates().captureHistory();
     Approvals approvals =
         new Approvals(history.present(), context.authorizer().getPeople(), history.isComplete());
+    CompletableFuture<List<String>> blobs = context.blobs().listHashes();
     queries.answerOnWorker(
         exchange,
         history.present(),
@@ -66,12 +69,14 @@ record ApprovalResource(ApiContext context, PresentationQueries queries) impleme
           json.writeNumberField("unapprovedCount", unapproved.size());
           json.writeArrayFieldStart("unapproved");
           ApprovalDifferences differences = new ApprovalDifferences(approvals, history.edits());
+          Set<String> storedBlobs = Set.copyOf(blobs.join());
           Locator locator = new Locator(presenter);
           for (int index = 0, changeCount = 0;
               index < unapproved.size() && changeCount < MAX_CHANGE_COUNT;
               index++) {
             changeCount +=
-                writeSection(json, approvals, differences, locator, unapproved.get(index));
+                writeSection(
+                    json, approvals, differences, locator, storedBlobs, unapproved.get(index));
           }
           json.writeEndArray();
         });
@@ -113,6 +118,7 @@ record ApprovalResource(ApiContext context, PresentationQueries queries) impleme
       Approvals approvals,
       ApprovalDifferences differences,
       Locator locator,
+      Set<String> storedBlobs,
       Id section)
       throws IOException {
     Presenter presenter = approvals.reader.presenter;
@@ -123,7 +129,7 @@ record ApprovalResource(ApiContext context, PresentationQueries queries) impleme
     json.writeObjectFieldStart("section");
     locator.writeSummary(json, presenter.tree.getNode(section));
     json.writeEndObject();
-    Json.writeNullableField(json, "obstacle", approvals.findObstacle(content));
+    Json.writeNullableField(json, "obstacle", approvals.findSigningObstacle(section, storedBlobs));
     json.writeBooleanField("hasBaseline", changes != null);
     if (changes == null) {
       changes =

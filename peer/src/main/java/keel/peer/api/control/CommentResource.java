@@ -22,6 +22,7 @@ import keel.peer.control.CommentThread;
 import keel.peer.control.Comments;
 import keel.peer.control.EditAuthors;
 import keel.peer.control.Fields;
+import keel.peer.control.ProposedSplices;
 import keel.peer.http.Exchange;
 import keel.peer.http.HttpException;
 import keel.peer.http.JsonFields;
@@ -98,14 +99,16 @@ record CommentResource(ApiContext context, KeyedEdits edits) {
             throw HttpException.createBadRequest(
                 "comment " + thread.getId() + " proposes no replacement");
           }
-          Operation splice =
-              new Comments(context.replica().getDocument()).findProposedSplice(thread);
+          Comments comments = new Comments(context.replica().getDocument());
+          Operation.Splice splice = comments.findProposedSplice(thread);
           if (splice == null) {
             throw new InvalidOperationException(
                 InvalidOperationException.Code.STALE_REVISION,
                 "the paragraph has changed since this replacement was proposed; edit its text instead");
           }
-          return List.of(splice, planResolution(thread, author, request));
+          return List.of(
+              ProposedSplices.preserveMarks(comments.state().getNode(splice.node()), splice),
+              planResolution(thread, author, request));
         });
   }
 

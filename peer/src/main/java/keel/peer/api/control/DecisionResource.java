@@ -2,6 +2,8 @@ package keel.peer.api.control;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import keel.core.DocumentView;
 import keel.core.Id;
 import keel.core.InvalidOperationException;
@@ -60,6 +62,7 @@ record DecisionResource(ApiContext context, KeyedEdits edits, KeyFiles keyFiles)
     People people = context.authorizer().getPeople();
     History history = context.pastStates().captureHistory();
     history.present().requireMemoryArea();
+    CompletableFuture<List<String>> blobs = context.blobs().listHashes();
     DecisionPlanner planner =
         new DecisionPlanner(
             new Approvals(history.present(), people, history.isComplete()),
@@ -74,7 +77,8 @@ record DecisionResource(ApiContext context, KeyedEdits edits, KeyFiles keyFiles)
                   approver.unlockSigner(people, keyFiles, request.getValue("passphrase")),
                   verdict,
                   hash,
-                  reason);
+                  reason,
+                  Set.copyOf(blobs.join()));
           if (planned.isEmpty()) {
             throw HttpException.createUnchanged(
                 verdict == Decision.Verdict.APPROVED
