@@ -2,14 +2,15 @@ package keel.core.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Collectors;
+import java.util.Random;
 import keel.core.Id;
 import keel.core.Operation;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Concurrent runs of steps at a deeply nested position. See journal/order-keys.md. */
 class NestedRunTest {
@@ -26,27 +27,30 @@ class NestedRunTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {12, 32, 160})
+  @ValueSource(ints = {12, 32, 160, 166, 167, 168, 169, 170, 600})
   void runsAfterAlternatingSplitsOfOneParagraphDoNotInterleave(int splitCount) {
     splitFirstParagraphAlternately(splitCount);
     assertConcurrentRunsAreContiguous(1);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "a boundary key of over 500 segments opens no paragraph block",
-      withExceptions = AssertionError.class)
-  void runsAfter168AlternatingSplitsOfOneParagraphDoNotInterleave() {
-    splitFirstParagraphAlternately(168);
-    assertConcurrentRunsAreContiguous(1);
+  @ParameterizedTest
+  @ValueSource(ints = {166, 167, 168, 169, 200})
+  void splitAtADeepKeyLeavesConcurrentlyAppendedText(int splitCount) {
+    splitFirstParagraphAlternately(splitCount);
+    for (int round = 0; round < 4; round++) {
+      Peer typist = peers.get(round / 2);
+      Id first = typist.document.getChildren(typist.getId("R")).getFirst();
+      String text = typist.document.getNode(first).text();
+      typist.apply(new Operation.Splice(first, text.length(), 0, " More.", null));
+      appendStep(peers.get(1 - round / 2), 0, "New.");
+      Peer.synchronize(peers);
+      assertThat(typist.document.getNode(first).text()).isEqualTo(text + " More.");
+    }
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "a child key of over 500 segments leaves a block that is not recent",
-      withExceptions = AssertionError.class)
-  void resumedRunsInsideNestedInsertsDoNotInterleave() {
-    int depth = 520;
+  @ParameterizedTest
+  @ValueSource(ints = {499, 500, 501, 520})
+  void resumedRunsInsideNestedInsertsDoNotInterleave(int depth) {
     List<Peer> authors = Scenario.createPeers("R(a b)", 3);
     for (int index = 1; index < depth; index++) {
       authors.getLast().insertNode("R", index, "left");
@@ -66,6 +70,38 @@ class NestedRunTest {
     assertThat(authors.getFirst().renderTree()).contains("x1 x2", "y1 y2");
   }
 
+  /** Each round adds two concurrent runs in random order, near the deepest key. */
+  @ParameterizedTest
+  @CsvSource({"4, 1", "4, 2", "4, 3", "160, 1", "160, 2", "160, 3", "200, 1"})
+  void randomRunsDoNotInterleave(int splitCount, int seed) {
+    splitFirstParagraphAlternately(splitCount);
+    Random random = new Random(seed);
+    for (int round = 0; round < 60; round++) {
+      int startIndex = random.nextInt(4);
+      List<String> runs = new ArrayList<>();
+      for (Peer author : peers) {
+        int stepCount = 1 + random.nextInt(4);
+        for (int count = 0; count < stepCount; count++) {
+          if (random.nextInt(5) == 0) {
+            author.restart();
+          }
+          String text = "S" + round + "-" + runs.size() + "-" + count + ".";
+          appendStep(author, startIndex + random.nextInt(count + 1), text);
+        }
+        runs.add(
+            String.join("", listTexts(author).subList(startIndex + 1, startIndex + 1 + stepCount)));
+      }
+      Peer.synchronize(peers);
+      assertThat(String.join("", listTexts(peers.getFirst()))).as("round %d", round).contains(runs);
+    }
+  }
+
+  private static List<String> listTexts(Peer peer) {
+    return peer.document.getChildren(peer.getId("R")).stream()
+        .map(child -> peer.document.getNode(child).text())
+        .toList();
+  }
+
   private void splitFirstParagraphAlternately(int splitCount) {
     for (int index = 0; index < splitCount; index++) {
       Peer author = peers.get(index % 2);
@@ -80,12 +116,7 @@ class NestedRunTest {
       appendStep(peers.getLast(), startIndex + index, "Y" + index + ".");
     }
     Peer.synchronize(peers);
-    Peer peer = peers.getFirst();
-    String text =
-        peer.document.getChildren(peer.getId("R")).stream()
-            .map(child -> peer.document.getNode(child).text())
-            .collect(Collectors.joining());
-    assertThat(text).contains("X0.X1.X2.", "Y0.Y1.Y2.");
+    assertThat(String.join("", listTexts(peers.getFirst()))).contains("X0.X1.X2.", "Y0.Y1.Y2.");
   }
 
   /** Splits the paragraph at {@code index} at its end, and types {@code text} into the new one. */

@@ -41,11 +41,8 @@ public final class KeyFactory {
    */
   private static final int MAX_DEPTH = 1500;
 
-  /**
-   * To stay below {@link #MAX_DEPTH}, a longer key of a new child may leave an old block, and a
-   * longer text boundary opens no paragraph block.
-   */
-  private static final int MAX_BLOCK_KEY_LENGTH = MAX_DEPTH / 3 * OrderKeys.SEGMENT_LENGTH;
+  /** To stay below {@link #MAX_DEPTH}, a longer text boundary opens its block in fewer segments. */
+  private static final int DEEP_KEY_LENGTH = MAX_DEPTH / 3 * OrderKeys.SEGMENT_LENGTH;
 
   /** Opens the block of the paragraphs that one device adds by splits at the end of a text. */
   private static final int PARAGRAPH_BLOCK_DIGIT = (1 << 20) + 1;
@@ -70,9 +67,9 @@ public final class KeyFactory {
     return checkDepth(chooseKey(left, right, counter, count, list, 0));
   }
 
-  /** As {@link #createKey}, for a new child, which stays in a block of any age. */
+  /** As {@link #createKey}, for a new child, which stays in a block of any age and depth. */
   int[] createInsertKey(int @Nullable [] left, int @Nullable [] right, int counter, KeyList list) {
-    return checkDepth(chooseKey(left, right, counter, 1, list, MAX_BLOCK_KEY_LENGTH));
+    return checkDepth(chooseKey(left, right, counter, 1, list, Integer.MAX_VALUE));
   }
 
   private static int[] checkDepth(int[] key) {
@@ -98,7 +95,8 @@ public final class KeyFactory {
     int[] shortest = createShortestKey(left, limitToParagraphBlock(left, right), forward);
     if (right != null
         && isOwn(getId(right))
-        && (left == null || !isNewerOwn(getId(left), getId(right)))) {
+        && (left == null || !isNewerOwn(getId(left), getId(right)))
+        && (right.length <= DEEP_KEY_LENGTH || findOpenedBlock(left, right) == null)) {
       int backward = -OrderKeys.OFFSET_STEP * (counter + count - 1);
       int[] key = extendRun(right, backward);
       // Between a site's backward and forward keys lie those of a concurrent copy of its device.
@@ -182,11 +180,53 @@ public final class KeyFactory {
     if (blockEnd != null && isOwn(getId(blockEnd))) {
       return createDistantKey(left, blockEnd, offset);
     }
+    int[] nextBlock = findOpenedBlock(left, right);
+    if (nextBlock != null && isOwn(getId(nextBlock))) {
+      // A backward run nests once, where it changes direction, and then keeps its depth.
+      int[] extension = extendRun(nextBlock, -offset);
+      boolean extendsRun =
+          OrderKeys.getOffset(nextBlock) < 0
+              && canExtend(nextBlock, Integer.MAX_VALUE)
+              && isOrdered(left, extension)
+              && isOrdered(extension, nextBlock);
+      return extendsRun
+          ? OrderKeys.appendSegment(extension, extension.length, 0, siteIndex, offset)
+          : openParagraphBlock(OrderKeys.addOffset(nextBlock, -1), -offset);
+    }
+    if (nextBlock != null && nextBlock.length >= DEEP_KEY_LENGTH) {
+      return openParagraphBlock(OrderKeys.addOffset(nextBlock, -1), offset);
+    }
     int[] key = createDistantKey(findLastTypedKey(left, right, offset), right, offset);
-    return key.length > MAX_BLOCK_KEY_LENGTH
-        ? key
-        : OrderKeys.concatenate(
-            key, new int[] {PARAGRAPH_BLOCK_DIGIT, siteIndex, offset, 0, siteIndex, offset});
+    if (key.length > DEEP_KEY_LENGTH) {
+      int[] shorter =
+          openParagraphBlock(Arrays.copyOf(key, key.length - OrderKeys.SEGMENT_LENGTH), offset);
+      if (isOrdered(key, shorter) && isOrdered(shorter, right)) {
+        return shorter;
+      }
+    }
+    return openParagraphBlock(key, offset);
+  }
+
+  private int[] openParagraphBlock(int[] prefix, int offset) {
+    return OrderKeys.concatenate(
+        prefix,
+        new int[] {PARAGRAPH_BLOCK_DIGIT, siteIndex, offset, 0, siteIndex, Math.abs(offset)});
+  }
+
+  /**
+   * Returns the prefix of the paragraph block that {@code right} opens, if {@code left} precedes
+   * the position directly before that block; or null. Text is typed before that position, except by
+   * the block's device at keys of up to {@link #DEEP_KEY_LENGTH}.
+   */
+  private int @Nullable [] findOpenedBlock(int @Nullable [] left, int @Nullable [] right) {
+    if (right == null || right.length <= OrderKeys.SEGMENT_LENGTH) {
+      return null;
+    }
+    int[] block = Arrays.copyOf(right, right.length - OrderKeys.SEGMENT_LENGTH);
+    boolean opensBlock =
+        block[block.length - OrderKeys.SEGMENT_LENGTH] == PARAGRAPH_BLOCK_DIGIT
+            && getId(block) == getId(right);
+    return opensBlock && isOrdered(left, OrderKeys.addOffset(block, -1)) ? block : null;
   }
 
   private static int @Nullable [] limitToParagraphBlock(
