@@ -116,7 +116,33 @@ This moves the limit and leaves the growth. Keys at such a position get longer, 
 
 Inserts interleave inside 519 nested pairs (`x1 y1 x2 y2`, no conflict) if both authors resume a run after 20 inserts beside it.
 With those 20 at the far end of the list, 400 to 600 pairs did not interleave: only nearby siblings count as newer keys.
-`NestedRunTest` has both remaining cases as expected failures.
+
+## Blocks at every depth
+
+Both cases had one cause: above 500 segments, a key gave up its block to postpone the refusal at 1,500. Now it never does.
+
+- **Splits.** Above 500 segments, the owner of the next block no longer types under its first key. Another author's block opens directly before that block,
+  for one segment instead of three. Elsewhere the block's segment replaces the last segment of the distant key.
+- **Inserts.** A new child always stays in the block of its own neighbour.
+
+The table gives the rounds before the first refusal, one run each. Splits were run to 1,600 rounds. Churn is one device that inserts at a random
+index and deletes a random node (seed 1), run to 40,000.
+
+| rule | splits, 2 authors | splits, 1 author | nested split pairs | churn among 3, 10, 100 nodes |
+| --- | --- | --- | --- | --- |
+| before: no block above 500 segments | 1,166 | none | 1,165 | none, none, none |
+| shorter blocks; a deep insert extends its run in either direction | 1,166 | none | 666 | 15,643, 31,487, none |
+| **shorter blocks; an insert always stays (chosen)** | 1,166 | none | 666 | 9,357, 20,906, none |
+
+The second rule is refused later, but extension in both directions is what [interleaved two copies of a device](bugs/old-copy-interleaves-step-runs.md).
+The chosen one replaces a silent result with a refusal in a short list that only one device rewrites. Keys in such a list grow up to that limit; their bytes were not measured.
+
+**A wrong guess:** that only deep keys interleaved. `randomRunsDoNotInterleave`, written to check this change, still failed on all three seeds after it.
+Before the change it also failed on all three after a history of only four splits. An author who split the same paragraph twice opened a second block
+at a distant key, and a concurrent block could lie between the two.
+Such a split now extends the author's block backwards, at any depth: it nests once, and then keeps its length.
+
+Not built: a conflict from `SeenOrder`, as a paragraph is empty when it is split off and so is no anchor; and constant depth for alternating authors, which needs a range of block digits.
 
 ## What remains
 

@@ -42,13 +42,7 @@ The Lean replay [checks resumed joins again](replaced-tests.md#two-checks-restor
 - The Edits panel's difference in a sentence with a conflict, which changes no content.
 - Joins that restart or send too much, and the other entries under "Slower than promised".
 
-## Silent, and in none of the three cases
+## Fixed since
 
-Steps [interleave at deep keys](order-keys.md#interleaving-at-deep-keys). No conflict is listed; all text stays, and each author's steps keep their order.
-Both cases are expected failures in `NestedRunTest`. The model that changed the limit measured them; no other has judged them.
-
-| Case | Plain use? |
-| --- | --- |
-| Splits at the end of the newest paragraph | No fault after 200 by one author, or 100 by two. |
-| Alternating authors split at the end of the same paragraph | It was: 12 splits sufficed. With the limit raised, 167 pass and 168 fail. A newest-first list that two people keep for long can still get there. The cause remains, and no redesign was built. |
-| Nested inserts | No. The test nests 519 pairs, each inside the previous pair; both authors then resume a run after 20 nearby inserts. |
+Steps no longer [interleave at deep keys](order-keys.md#blocks-at-every-depth), and `NestedRunTest` has no expected failure. The cost is a refusal with a message
+at 1,500 segments, which two workloads now reach sooner. The model that made the change measured it; no other has judged it.

@@ -10,5 +10,4 @@
 - **Later:** A copy that restarted within its run still enclosed another, and a run was divided after 16 inserts elsewhere. A new child now
   stays in its neighbour's block, one level down after a restart, while its key has at most 8 segments
   (`runOfARestartedCopyOfADeviceStaysWhole`, `KnownMergeFaultsTest.runStaysWholeAfterManyInsertsElsewhereInItsList`).
-  Deeper keys now stay in their device's block too (`InterleavingPropertiesTest.runsAtADeeplyNestedKeyDoNotInterleave`), up to 500 segments.
-  Beyond that they follow the earlier rule, as [they would grow](../order-keys.md) to the depth at which an insert is refused.
+  Deeper keys now stay in their device's block too (`InterleavingPropertiesTest.runsAtADeeplyNestedKeyDoNotInterleave`), [at any depth](../order-keys.md#blocks-at-every-depth).

@@ -12,4 +12,4 @@
   (`secondSplitAfterOwnTypingLeavesAppendedText`). Keys in a block have two more segments.
 - **Regression:** An independent tester found that nested blocks got the 501st split at one paragraph's end refused. A key of over 32 segments now opens no block,
   so paragraphs that two authors add there can interleave, and a boundary no longer nests under the same device's next one (`repeatedSplitsAtTheEndAreNotRefused`).
-  Twelve splits reached that limit, so it is [now 500 segments](../order-keys.md#interleaving-at-deep-keys).
+  Twelve splits reached that limit, so it was raised and then [removed](../order-keys.md#blocks-at-every-depth).
