@@ -1,6 +1,7 @@
 import type { Page } from "@playwright/test";
 import { commentOnWord, enrolPerson, PASSPHRASE, postAsAdministrator } from "../support/control";
 import { expect, test, waitForConvergence, waitUntilSaved } from "../support/fixtures";
+import { storeDiagram } from "../support/pictures";
 import { getRow, openPanel, pressKeys, SMALL_MANUAL } from "../support/shell";
 
 async function replaceTorque(page: Page, torque: string) {
@@ -125,4 +126,24 @@ test("the deletion of a referenced section says where it is used", async ({
   const releases = await openPanel(page, "Releases");
   await releases.getByRole("button", { name: "Check the manual" }).click();
   await expect(releases.getByRole("region", { name: "Check" })).toContainText("1 broken reference");
+});
+
+test("the Approve dialog shows the pictures that it covers", async ({ startPeers, openEditor }) => {
+  const [peer] = await startPeers(SMALL_MANUAL, 1);
+  const parent = await peer.findNodeId("Plating");
+  const node = { type: "image", attributes: { blob: await storeDiagram(peer, 200) } };
+  await peer.api.submitEdit("Ada", [{ op: "insert", parent, node }], "picture");
+  const { code } = await postAsAdministrator(peer, "/people", {
+    name: "Ben",
+    roles: ["author", "approver"],
+  });
+  const page = await openEditor(peer, "Ben", parent);
+  await enrolPerson(page, code);
+  const pictures = page.getByRole("dialog").getByRole("img", { name: "Picture" });
+
+  await page.getByTestId("approval-status").click();
+  await page.getByRole("button", { name: "Approve…" }).click();
+  await expect(pictures).toHaveCount(1);
+  await submitSigned(page, "Approve");
+  await expect(page.getByTestId("approval-status")).toHaveText("Approved");
 });

@@ -1,6 +1,18 @@
+import { h } from "preact";
 import type { LineChange, SectionReview } from "../../api/control-types";
+import { PICTURE_TAG } from "../../page/pictures/element";
 import { TextDiff } from "../review/change-list";
 import { formatAuthor, formatCount, formatTitle } from "../state/wording";
+
+/** Shows the pictures that the `markup` of a line names. */
+function LinePictures({ markup = "", caption }: { markup?: string; caption: string }) {
+  return [...markup.matchAll(/ #picture="([0-9a-f]{64})"/g)].map(([, hash]) => (
+    <figure>
+      <figcaption class="detail">{caption}</figcaption>
+      {h(PICTURE_TAG, { "data-blob": hash })}
+    </figure>
+  ));
+}
 
 function ChangeRow({ change: { before, after, authors } }: { change: LineChange }) {
   const hasOtherMarkup = before && after && before.markup !== after.markup;
@@ -19,6 +31,8 @@ function ChangeRow({ change: { before, after, authors } }: { change: LineChange 
     <li>
       <div class="change-content">
         <TextDiff before={before?.text ?? ""} after={after?.text ?? ""} />
+        <LinePictures markup={before?.markup} caption="Approved picture" />
+        <LinePictures markup={after?.markup} caption="Current picture" />
       </div>
       <div class="detail">{details.filter(Boolean).join(" · ")}</div>
       {(showsMarkup || hasOtherMarkup) && (
@@ -53,7 +67,12 @@ export function ApprovalChanges({
               ))}
             </ul>
           ) : showsDrafts ? (
-            changes.map(({ after }) => after!.text && <p>{after!.text}</p>)
+            changes.map(({ after }) => (
+              <>
+                {after!.text && <p>{after!.text}</p>}
+                <LinePictures markup={after!.markup} caption="Current picture" />
+              </>
+            ))
           ) : (
             <p class="detail">This computer has no approved version of it to compare with.</p>
           )}
