@@ -16,8 +16,10 @@ export class Random {
   }
 }
 
-/** Returns the seeds in KEEL_SEEDS, such as "7" or "3-20", or else those in `defaultRange`. */
-export function listSeeds(defaultRange: string): number[] {
-  const [first, last = first!] = (process.env.KEEL_SEEDS ?? defaultRange).split("-").map(Number);
-  return Array.from({ length: last - first! + 1 }, (_, index) => first! + index);
+/** Returns the seeds in KEEL_SEEDS, such as "7" or "3-20,38", or else those in `defaultRanges`. */
+export function listSeeds(defaultRanges: string): number[] {
+  return (process.env.KEEL_SEEDS ?? defaultRanges).split(",").flatMap((range) => {
+    const [first, last = first!] = range.split("-").map(Number);
+    return Array.from({ length: last - first! + 1 }, (_, index) => first! + index);
+  });
 }

@@ -498,6 +498,8 @@ public final class EditBuilder {
   private void applyInverse(Inverse inverse) {
     Node node = edit.nodes.getNode(inverse.node());
     switch (inverse) {
+      case Inverse.DeleteNode _, Inverse.RepeatDelete _ when textReverter.hasUnrestoredText(node) ->
+          edit.reportSkipped(node.id);
       case Inverse.DeleteNode _ -> reportUndo(node, deletes.revertInsert(node));
       case Inverse.RevertDelete delete ->
           moves.restoreInHost(

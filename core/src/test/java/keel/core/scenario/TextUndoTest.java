@@ -112,6 +112,29 @@ class TextUndoTest {
     assertThat(typist.renderTree()).isEqualTo("P(p'50')");
   }
 
+  /** The editor's Enter moves a contested line with an insert and a splice. */
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void movedTextStaysIfItsRemovalIsNotUndone(boolean isRedone) {
+    Id insertion = author.insertNode("P", 0, "q'Set it to '");
+    Id removal = author.replaceText("p", "Set it to ", "");
+    Operation[] undos = {new Operation.Undo(removal), new Operation.Undo(insertion)};
+    if (isRedone) {
+      Id undo = author.apply(undos);
+      assertThat(author.renderTree()).isEqualTo("P(p'Set it to 50 Nm')");
+      undos = new Operation[] {new Operation.Undo(author.undoEdit(undo))};
+    }
+    Peer.synchronize(peers);
+    colleague.spliceText("p", 0, 0, "2");
+    Peer.synchronize(peers);
+
+    Id undo = author.apply(undos);
+
+    assertThat(author.renderTree()).isEqualTo("P(q'Set it to ' p'250 Nm')");
+    assertThat(author.document.listSkippedNodes(undo))
+        .containsExactlyInAnyOrder(author.getId("p"), author.getId("q"));
+  }
+
   /** Returns what the editor sends for one step: an undo of each edit, the latest first. */
   private Operation[] createUndos() {
     return author.log.subList(1, author.log.size()).reversed().stream()

@@ -3,6 +3,7 @@ package keel.core.edit.text;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +46,9 @@ public final class TextReverter {
   private @Nullable SplicedRange lastSkipped;
   private @Nullable Reverted lastSkippedStep;
   private final Map<Long, List<SplicedRange>> skippedRanges = new HashMap<>();
+
+  /** The removed characters of each splice whose undo this request has skipped. */
+  private final Set<String> unrestoredTexts = new HashSet<>();
 
   /** By family, the last splice of the undone edit, until the undo reaches it. */
   private final Map<Long, Inverse.RevertSplice> nextSplices = new HashMap<>();
@@ -135,9 +139,20 @@ public final class TextReverter {
     }
     for (Reverted step : kept) {
       marks.restoreMarks(step.range.family(), step.replaced);
+      unrestoredTexts.add(step.splice.removed().getCharacters());
       edit.reportSkipped(step.range.locateStart(edit.nodes).text().node());
     }
     lastSkipped = lastSkipped == null ? range : range.extendOver(lastSkipped);
+  }
+
+  /**
+   * Returns whether the text of {@code node} equals a removed text that this request did not
+   * restore. The undone edits then moved that text, and {@code node} has its only copy.
+   */
+  public boolean hasUnrestoredText(Node node) {
+    return !unrestoredTexts.isEmpty()
+        && node.text.length() > 0
+        && unrestoredTexts.contains(node.text.getCharacters());
   }
 
   private void repeatSplice(Reverted step) {
@@ -160,6 +175,7 @@ public final class TextReverter {
     lastSkipped = null;
     lastSkippedStep = null;
     skippedRanges.clear();
+    unrestoredTexts.clear();
   }
 
   /** An extension precedes the splice whose characters it marks, and so is never skipped. */
