@@ -5,17 +5,23 @@ the [docs](../README.md) describe the present product. Notes on single faults ar
 
 ## Merge rules
 
+- [Comments, approvals and signed releases](approvals.md)
+- [Side text that only the history has](archived-sides.md)
 - [Every choice is an entry](choices.md)
 - [A command carries the state at which its user began it](command-base.md)
 - [Taking both authors' changes](conflict-combination.md)
 - [Order under indents, headings and splits](crossed-gaps.md)
 - [Exact versions of a text](exact-text-versions.md)
+- [Exchange by file](exchange-files.md)
+- [Intention checker: marks, exponents, resolutions and the hot paragraph](intention-runs-sides.md)
 - [Merged cells: copy or move](merged-cells.md)
 - [One order detector](order-detector.md)
 - [Order keys](order-keys.md)
 - [Enter while two people type before one word](own-version-split.md)
 - [Joining paragraphs](paragraph-join.md)
 - [Merge code reads no Unicode table of the JDK](pinned-unicode.md)
+- [Which remaining faults may stay](remaining-faults.md)
+- [Joins that are overridden and resumed](resumed-joins.md)
 - [Reverting anyone's edit](revert.md)
 - [A sentence with a digit is one unit](sentence-rule.md)
 - [Splits, joins and undo in the tree](split-families.md)
@@ -24,6 +30,7 @@ the [docs](../README.md) describe the present product. Notes on single faults ar
 - [Two people typing in one paragraph](two-typists.md)
 - [An undo inside a text conflict is skipped](undo-in-a-conflict.md)
 - [Conflicts within one word](word-conflicts.md)
+- [Word import](word-import.md)
 
 ## Heals, saves and memory
 
@@ -79,7 +86,6 @@ the [docs](../README.md) describe the present product. Notes on single faults ar
 - [Discovery by multicast DNS](links-discovery.md)
 - [The TLS provider, key type, selector and allocator for peer links](links-tls-provider.md)
 - [People, roles and sign-in](people.md)
-- [Comments, approvals and signed releases](approvals.md)
 - [Catch-up on slow and shared links](replication-catch-up.md)
 - [How edits travel between peers](replication-dissemination.md)
 - [Noticing a heal](replication-overlay.md)
@@ -116,11 +122,11 @@ the [docs](../README.md) describe the present product. Notes on single faults ar
 - [Performance of the first release](first-release-performance.md)
 - [Checking intent without knowing the rules](intention-checker.md)
 - [50,000 histories of each table workload](intention-runs-tables.md)
+- [50,000 histories of each text workload](intention-runs-text.md)
 - [50,000 histories of each tree workload](intention-runs-tree.md)
 - [Measuring the finished peer](performance-measurement.md)
 - [What to prove, and about what](proof-design.md)
 - [Proofs of composition and of intent](proof-intent.md)
 - [Review of the tests that 0.4.0 replaced](replaced-tests.md)
-- [Which remaining faults may stay](remaining-faults.md)
 - [The simulator](simulator-design.md)
 - [Tests on few or busy cores](test-reliability.md)

@@ -14,9 +14,9 @@ At `9e71220c`, with archived sides and the same first seed:
 | Workload | Histories | Violations | Known seeds |
 | --- | --- | --- | --- |
 | `hot_paragraph`, live | 50,000 | 2 doubled tokens | 200035741, 200048356 |
-| `hot_paragraph`, offline | 50,000 | 3 doubled tokens | 200009229, 200048356 |
+| `hot_paragraph`, offline | 50,000 | 3 doubled tokens | 200009229, 200036177, 200048356 |
 
-In 200048356, with each clock, the conflict lists the doubled text as a side before someone chooses it. **The third offline seed is not known.** The checker printed only the lowest seed of each rule, and a run takes five core-hours. It now prints every failing seed at once.
+In 200036177 and 200048356, the conflict lists the doubled text as a side before someone chooses it. The checker printed only the lowest seed of each rule, and a run takes five core-hours. It now prints every failing seed at once.
 
 ## The cost of `hot_paragraph`
 
