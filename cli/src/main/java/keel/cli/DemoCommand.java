@@ -76,7 +76,7 @@ final class DemoCommand implements Callable<Integer> {
     }
     System.out.println();
     System.out.println("Open the first link in a browser; it starts a short guided tour.");
-    System.out.println("Their data and the administrator key are in " + directory + ".");
+    System.out.println("With the administrator key, their data is in " + directory + ".");
     System.out.println(
         persistentDirectory == null
             ? "Ctrl-C stops the peers and deletes the data; --data DIR keeps it."

@@ -63,6 +63,9 @@ public final class TextEnds {
     int lastIndex = boundaries.size();
     if (end.placementId() != PackedIds.NONE) {
       int nextIndex = boundaries.findMember(end.placementId());
+      if (nextIndex <= 0 && !nodes.getNode(end.placementId()).isPart()) {
+        return null; // Only a malformed edit names a next member that is no part.
+      }
       lastIndex =
           nextIndex > 0
               ? nextIndex - 1

@@ -55,6 +55,9 @@ public final class SideChoices {
    */
   public static Conflict completeConflict(
       DocumentSnapshot snapshot, StoredEdits edits, Conflict listed) {
+    if (listed.sides().stream().noneMatch(SideHistory::mayBeIncomplete)) {
+      return listed; // An export cannot afford a replay for each side with a number.
+    }
     List<Conflict.@Nullable Side> sides = snapshot.readSides(listed, edits::forEachEditAcrossGaps);
     if (sides.contains(null)) {
       checkHistory(snapshot, edits, listed);
