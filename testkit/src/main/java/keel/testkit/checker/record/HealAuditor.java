@@ -155,13 +155,18 @@ final class HealAuditor implements AutoCloseable {
   }
 
   /** Rotates with the heals. A peer without the history cannot read an archived side. */
-  private PeerConnection selectPeerWithHistory() throws IOException {
+  private PeerConnection selectPeerWithHistory() throws IOException, InterruptedException {
     List<PeerConnection> peers = new ArrayList<>(context.peers());
     Collections.rotate(peers, -context.history().heals().size());
-    for (PeerConnection peer : peers) {
-      if (peer.getJson("/status").path("hasHistory").asBoolean(true)) {
-        return peer;
+    // History follows the state, so at first no peer may have it. The wait counts as heal time.
+    long deadlineMillis = System.currentTimeMillis() + 5000;
+    while (System.currentTimeMillis() < deadlineMillis) {
+      for (PeerConnection peer : peers) {
+        if (peer.getJson("/status").path("hasHistory").asBoolean(true)) {
+          return peer;
+        }
       }
+      Thread.sleep(50);
     }
     return peers.getFirst();
   }
