@@ -36,7 +36,7 @@ class CompositionTest {
   private TestRuntime runtime = createRuntime(1);
   private final MemoryDisk originDisk = new MemoryDisk();
   private final MemoryDisk laptopDisk = new MemoryDisk();
-  private final Replica origin = Fixtures.createAndOpen(runtime, originDisk);
+  private Replica origin = Fixtures.createAndOpen(runtime, originDisk);
 
   @Test
   void fewEditsTravelAsTheyAreAndLeaveNoGap() {
@@ -191,6 +191,10 @@ class CompositionTest {
 
   @Test
   void servesKeptCompositionsAndComposesAgainWhenTheyAreLost() throws IOException {
+    // maxEditBytes must hold all 45 inserts. A replica reads the policy when it opens.
+    runtime.compositionPolicy = new CompositionPolicy(4, 0, 11 << 10, 50);
+    runtime.await(origin.close());
+    origin = Fixtures.open(runtime, originDisk);
     Replica laptop = joinWithHistory(origin, laptopDisk);
     for (int log = 0; log < 9; log++) {
       saveInserts(runtime, origin, 5);
@@ -509,7 +513,7 @@ class CompositionTest {
 
   private static TestRuntime createRuntime(long seed) {
     TestRuntime created = new TestRuntime(seed);
-    created.compositionPolicy = new CompositionPolicy(4, 0, 11 << 10, 50);
+    created.compositionPolicy = new CompositionPolicy(4, 0, 8 << 10, 50);
     return created;
   }
 

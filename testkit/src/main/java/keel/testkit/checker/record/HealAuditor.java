@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -87,17 +88,18 @@ final class HealAuditor implements AutoCloseable {
       throws InterruptedException {
     CountDownLatch pendingHeaders = new CountDownLatch(context.peers().size());
     List<String> errors = new ArrayList<>();
-    int parsedIndex = 0;
-    try {
-      parsedIndex = selectPeerWithHistory().index();
-    } catch (IOException e) {
-      errors.add("no peer with the history was found: " + e);
-    }
+    CompletableFuture<Integer> parsedIndex = new CompletableFuture<>();
     List<Future<Optional<String>>> digests = new ArrayList<>();
     for (PeerConnection peer : context.peers()) {
-      boolean isParsed = peer.index() == parsedIndex;
       digests.add(
-          executor.submit(() -> digestExport(peer, pendingHeaders, gate == null, isParsed)));
+          executor.submit(() -> digestExport(peer, pendingHeaders, gate == null, parsedIndex)));
+    }
+    // The hashed exports start before this wait, so it cannot hide a temporary divergence.
+    try {
+      parsedIndex.complete(selectPeerWithHistory().index());
+    } catch (IOException e) {
+      errors.add("no peer with the history was found: " + e);
+      parsedIndex.complete(0);
     }
     pendingHeaders.await();
     long exportMillis = System.currentTimeMillis();
@@ -185,14 +187,14 @@ final class HealAuditor implements AutoCloseable {
       PeerConnection peer,
       CountDownLatch pendingHeaders,
       boolean includesConflicts,
-      boolean isParsed)
-      throws IOException, InterruptedException, NoSuchAlgorithmException {
+      Future<Integer> parsedIndex)
+      throws IOException, InterruptedException, ExecutionException, NoSuchAlgorithmException {
     long startMillis = System.currentTimeMillis();
     PeerConnection.Download export = null;
     PeerConnection.Download wholeSides;
     try {
       export = peer.openExport();
-      wholeSides = isParsed ? peer.openExportWithWholeSides() : null;
+      wholeSides = parsedIndex.get() == peer.index() ? peer.openExportWithWholeSides() : null;
     } catch (IOException e) {
       if (export != null) {
         export.close();
