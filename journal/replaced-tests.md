@@ -112,4 +112,24 @@ Read by a model that wrote none of these changes.
 | --- | --- |
 | `TableRules`, `TableWorkload` | The slot rule exempts only what a resize removed. The new check of the extent makes the workload stricter. |
 | `FormatTwoEditsTest` | It reads the sides as the card and a choice do. The plain listing still lacks the exponent, which the known issues say. |
-| `two-typists.spec.ts` (`e2d292e6`) | Not read. |
+
+## From `e2d292e6` to `debc6a7e`
+
+A model that wrote none of these changes read them, and ran only `CompositionTest` and `FaultRunTest`.
+
+| Commit | Verdict |
+| --- | --- |
+| `e2d292e6` | As strict. An expected failure now passes unchanged. `together.spec.ts` is still exact, and its new space is the documented rule for typing at a colleague's join. |
+| `b593505a` | Stricter: an expected failure passes, with exact paragraphs and no conflict. The removed assertion described the faulty conflict. |
+| `fbee66ff` | Stricter: both expected failures keep their depths (168 and 520) and assertions, and have more depths. |
+| `943a3fef` | As strict. A release now needs a passphrase, and `SignedReleasesApiTest` asserts the refusal without one. The other expectations gained content. |
+| `7856fe87` | It changes no test. `wholeSides=true` no longer reads a 0.2.0 side's lost exponent, which the API never promised and the known issues list. |
+| `21b4a425`, `CompositionTest` | **Justified for one test, applied to all 22.** `9e71220c` [made inserts larger](order-detector.md): the test passes on its parent, and on it 45 inserts no longer fit in 8 KiB. The larger limit also changed the workload of the random restart test. Only `servesKeptCompositionsAndComposesAgainWhenTheyAreLost` now has 11 KiB; the other 21 pass with 8. |
+| `debc6a7e`, `HealAuditor` | **Weaker.** The wait is justified, since whole sides need the history, and it counts against the unchanged heal limit. But it delayed all hashed exports by up to 5 s, which could hide peers that differ at one version until their history arrives. Those exports now start before the wait. `FaultRunTest` passes (one run; whether a heal had to wait was not recorded). |
+
+### Two known issues without a test
+
+- **The Edits panel** is reproduced in `EditDifferenceTest`. The split and the colleague's replacement must both have an earlier timestamp than the edit.
+  If the edit's side is the hidden one, its change is omitted, which was not listed before.
+- **A pruned side across moved paragraphs** was not reproduced, and keeps its †. In 108 constructed and 3,072 random histories of two peers,
+  with splits, moves, replacements and 110 undone deletions, the history completed every side. None had a join or an undone split.
