@@ -83,6 +83,48 @@ test("a colleague's correction of a line survives its Enter", async ({ openRemot
   await expectTexts(ann.page, ["Use 36 bolts.", "Open it."]);
 });
 
+for (const { name, text, boKey, annText, boText, createExpected } of [
+  {
+    name: "a line and an appended word",
+    text: "Open the valve and wait",
+    boKey: "End",
+    annText: "Use 1250 bolts ",
+    boText: " 48",
+    createExpected: (disputedText: string) => ["Use 1250 bolts ", `${disputedText} 48`],
+  },
+  {
+    name: "two lines",
+    text: "Stop the pump. Open the valve.",
+    boKey: "Home",
+    annText: "125",
+    boText: "48\n",
+    createExpected: (disputedText: string) => ["48", "125", disputedText],
+  },
+]) {
+  test(`Enter before an older conflict shows ${name} whole`, async ({ openRemoteTypists }) => {
+    const [ann, bo] = await openRemoteTypists(text);
+    for (const typist of [ann, bo]) {
+      await typist.selectText(text.replace("valve", "|valve"), text.replace("valve", "valve|"));
+    }
+    const releaseRequest = await ann.typeDelayedText("A");
+    await bo.page.keyboard.type("B");
+    await waitUntilSaved(bo.page);
+    await waitForConvergence(ann.peer, bo.peer);
+    await releaseRequest();
+    expect(await ann.listSides()).toHaveLength(2);
+    const disputedText = await ann.readSectionText();
+    await ann.page.keyboard.press("Home");
+    await bo.page.keyboard.press(boKey);
+    await ann.typeText(annText);
+    await bo.typeText(boText);
+
+    await ann.typeText("\n");
+
+    await expectTexts(ann.page, createExpected(disputedText));
+    expect(await ann.listSides()).toHaveLength(2);
+  });
+}
+
 test("an Enter that crosses a colleague's first key ends its own line", async ({
   openRemoteTypists,
 }) => {

@@ -269,7 +269,10 @@ export class Draft {
       cursor: line.cursor,
     };
     this.run = continueRun(line.cursor, "", node.text);
-    this.run.leadingLine = createLeadingLine(node.id, line.tail, line.cursor);
+    this.run.leadingLine = {
+      ...createLeadingLine(node, line.tail, line.cursor),
+      initialSideCount: line.initialSideCount,
+    };
     this.addSplice({
       kind: "splice",
       text: "",
@@ -388,7 +391,7 @@ export class Draft {
         : from === to && !previous?.ownVersion && precedesWord(lineSeen.text, lineStart);
     const line =
       previousLine ??
-      (startsLine ? createLeadingLine(node, lineSeen, cursor, lineStart) : undefined);
+      (startsLine ? createLeadingLine(this.getNode(node), lineSeen, cursor, lineStart) : undefined);
     this.run.leadingLine = line && shortenLine({ ...line, cursor }, removed);
     const source = createLocalId();
     this.inserted = { source, start: 0, length: text.length };

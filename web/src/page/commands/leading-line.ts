@@ -20,17 +20,25 @@ export interface LeadingLine {
   tail: SeenText;
   /** The cursor of the latest key. */
   cursor: string;
+  /** The number of text conflict sides that `node` had before the first key. */
+  initialSideCount: number;
 }
 
 export function createLeadingLine(
-  node: NodeId,
+  node: PageNode,
   { text, runs }: SeenText,
   cursor: string,
   offset = 0,
 ): LeadingLine {
   const head = { text: text.slice(0, offset), runs: sliceRuns(runs, 0, offset) };
   const tail = { text: text.slice(offset), runs: sliceRuns(runs, offset) };
-  return { node, head, typed: { text: "", runs: [], marks: [] }, tail, cursor };
+  const typed = { text: "", runs: [], marks: [] };
+  return { node: node.id, head, typed, tail, cursor, initialSideCount: countTextSides(node) };
+}
+
+function countTextSides({ conflicts = [] }: PageNode): number {
+  return conflicts.filter(({ kind }) => kind === "concurrent_text").flatMap(({ values }) => values)
+    .length;
 }
 
 /** Whether `offset` of `text` is between a space and a word. */
@@ -91,11 +99,15 @@ export function findContestedContent(
   const [shown = { from: 0, to: 0 }, other] = findRanges(node.runs, savedRuns);
   const shownLength = shown.to - shown.from;
   const shownRuns = sliceRuns(node.runs, shown.from, shown.to);
-  const hasConflict = node.conflicts?.some(({ kind }) => kind === "concurrent_text");
+  const sideCount = countTextSides(node);
+  const hasConflict = sideCount > 0;
   const isUnchanged =
     !other &&
     hasSameCharacters(shownRuns, hasConflict ? sliceRuns(runs, 0, shownLength) : savedRuns);
-  const isContested = hasConflict || (hasLiveTypist && !isAloneAtStart(line, node));
+  // The removal cannot end an older conflict, and would conflict with colleagues' later keys.
+  const isContested =
+    sideCount > line.initialSideCount ||
+    ((hasConflict || hasLiveTypist) && !isAloneAtStart(line, node));
   // After a join, the line belongs behind the text that precedes it.
   if (node.joined?.includes(line.node) || line.head.text !== "") return undefined;
   if (text === "" || !isUnchanged || !isContested) return undefined;
