@@ -133,3 +133,8 @@ A model that wrote none of these changes read them, and ran only `CompositionTes
   If the edit's side is the hidden one, its change is omitted, which was not listed before.
 - **A pruned side across moved paragraphs** was not reproduced, and keeps its †. In 108 constructed and 3,072 random histories of two peers,
   with splits, moves, replacements and 110 undone deletions, the history completed every side. None had a join or an undone split.
+
+## The script `equal_resolves_double_text`
+
+Its set-up looks for the side "new ring", which is now "new ring " with the space that the deletion had also removed. With white space trimmed in that lookup, and the same assertion, it passes 3 of 3 runs.
+A model that did not change the sides checked this.

@@ -70,3 +70,8 @@ Leaving out an unseen split made the replay throw (`ReviewPropertiesTest`), so i
 
 3,000 histories from seed 30,000,000 of eight text workloads, with each clock, had two violations for each clock, all in `traced_characters`. In seed 30001121, backspaces fused two words,
 and the next key, a first digit, extended a side over that fusion. A digit at its typist's own erasure inside a word now extends no side.
+
+## An edit's difference after an unseen split
+
+The Edits panel replays the edits that the author had seen. A later edit can name the part of an unseen split, so the replay first took *all* earlier edits in that case.
+It then showed a colleague's change as reversed, or showed no change for a hidden side. It now omits the split and each edit that names its part: such an edit has seen the split, so the author cannot have seen it.

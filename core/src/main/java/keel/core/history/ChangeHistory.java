@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
@@ -155,22 +156,15 @@ public final class ChangeHistory {
                                     .nodes()
                                     .sites
                                     .pack(new Id(edit.site(), edit.firstCounter()))));
-    // Other edits can name a part that an unseen split has created, so the replay needs that split.
-    List<Id> members = component.longStream().mapToObj(current.nodes().sites::unpack).toList();
-    boolean hasUnseenSplit =
-        steps.listSteps(component).stream()
-            .map(StoredSteps.Step::edit)
-            .filter(edit -> edit.timestamp() < last.timestamp() && !isSeen.test(edit))
-            .anyMatch(
-                edit ->
-                    members.stream()
-                        .anyMatch(
-                            id ->
-                                id.site() == edit.site()
-                                    && edit.firstCounter() <= id.counter()
-                                    && id.counter() <= edit.lastCounter()));
+    Set<Id> unseenEdits =
+        steps.findEditsWithDependents(
+            component, edit -> edit.site() != last.site() && !isSeen.test(edit));
+    // An own edit without a head can name a part that arrived after the last own head.
+    if (ownEdits.stream().anyMatch(edit -> unseenEdits.contains(edit.getId()))) {
+      unseenEdits.clear();
+    }
     Predicate<Edit> isEarlier =
-        edit -> edit.timestamp() < last.timestamp() && (hasUnseenSplit || isSeen.test(edit));
+        edit -> edit.timestamp() < last.timestamp() && !unseenEdits.contains(edit.getId());
     ComparedState before =
         replayEdits(
             component,

@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import keel.core.Edit;
 import keel.core.Id;
 import keel.core.codec.EditDecoder;
@@ -45,6 +46,8 @@ final class StoredSteps {
   private final Map<Id, Map<Long, Entry.TextHead>> headsByEdit = new HashMap<>();
   private final Set<Id> mergingEdits = new HashSet<>();
   private final Set<Id> sideOpeningEdits = new HashSet<>();
+  private final Map<Id, LongSet> namedNodesByEdit = new HashMap<>();
+  private final Map<Id, LongSet> createdNodesByEdit = new HashMap<>();
   private int stepCount;
 
   StoredSteps(ComparedState current, Collection<Id> nodes, EditReader edits, boolean hasGaps) {
@@ -67,6 +70,27 @@ final class StoredSteps {
     SortedMap<Integer, Step> steps = new TreeMap<>();
     component.forEach(id -> stepsByNode.get(id).forEach(step -> steps.put(step.sequence, step)));
     return steps.values();
+  }
+
+  /**
+   * Returns the edits of {@code component} that match {@code isExcluded}, and each edit that names
+   * a node created by a returned one, and so has seen that edit.
+   */
+  Set<Id> findEditsWithDependents(LongSet component, Predicate<Edit> isExcluded) {
+    Set<Id> edits = new HashSet<>();
+    LongSet createdNodes = new LongOpenHashSet();
+    for (Step step : listSteps(component)) {
+      Id id = step.edit().getId();
+      if (isExcluded.test(step.edit())
+          || namedNodesByEdit
+              .getOrDefault(id, LongSet.of())
+              .longStream()
+              .anyMatch(createdNodes::contains)) {
+        edits.add(id);
+        createdNodes.addAll(createdNodesByEdit.getOrDefault(id, LongSet.of()));
+      }
+    }
+    return edits;
   }
 
   /** Returns the text heads that {@code edit} wrote, by family. */
@@ -104,12 +128,18 @@ final class StoredSteps {
   }
 
   private void addEntryLinks(long node, Entry entry) {
-    switch (entry) {
-      case Entry.Boundary boundary -> addLinks(node, boundary.member());
-      case Entry.Join join -> addLinks(node, join.family(), join.member());
-      case Entry.Placement placement -> parentIds.add(placement.family());
-      default -> {}
+    addLinks(node, listLinkedNodes(entry));
+    if (entry instanceof Entry.Placement placement) {
+      parentIds.add(placement.family());
     }
+  }
+
+  private static long[] listLinkedNodes(Entry entry) {
+    return switch (entry) {
+      case Entry.Boundary boundary -> new long[] {boundary.member()};
+      case Entry.Join join -> new long[] {join.family(), join.member()};
+      default -> new long[0];
+    };
   }
 
   private void addLinks(long node, long... linkedIds) {
@@ -150,6 +180,8 @@ final class StoredSteps {
       long family = childFamily == id ? textFamily : childFamily;
       if (sourceIds.contains(id)) {
         stepsByNode.put(id, new ArrayList<>());
+        addNodes(createdNodesByEdit, id);
+        addNodes(namedNodesByEdit, family);
       }
       Consumer<StepSink> action =
           sink -> sink.createNode(initial, type, childFamily, textFamily, text);
@@ -166,6 +198,7 @@ final class StoredSteps {
       addStep(node, sink -> sink.insertEntry(node, entry));
       if (stepsByNode.containsKey(node)) {
         addEntryLinks(node, entry);
+        addNodes(namedNodesByEdit, listLinkedNodes(entry));
         switch (entry) {
           case Entry.TextHead head ->
               headsByEdit.computeIfAbsent(edit.getId(), _ -> new HashMap<>(2)).put(node, head);
@@ -195,7 +228,14 @@ final class StoredSteps {
       List<Step> steps = stepsByNode.get(node);
       if (steps != null) {
         steps.add(new Step(stepCount++, edit, action));
+        addNodes(namedNodesByEdit, node);
       }
+    }
+
+    private void addNodes(Map<Id, LongSet> nodesByEdit, long... nodes) {
+      nodesByEdit
+          .computeIfAbsent(edit.getId(), _ -> new LongOpenHashSet(2))
+          .addAll(LongList.of(nodes));
     }
   }
 }

@@ -6,7 +6,6 @@ import java.util.List;
 import keel.core.Change;
 import keel.core.Edit;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The difference that the Edits panel shows for an edit in a sentence with a conflict. */
 class EditDifferenceTest {
@@ -25,21 +24,23 @@ class EditDifferenceTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "after an unseen split, the compared states include unseen text edits",
-      withExceptions = AssertionError.class)
   void differenceOmitsAConcurrentReplacementAfterAConcurrentSplit() {
     ann.splitText("p", "Then", "q");
     assertDifferenceIsOwnReplacement("M8");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "after an unseen split, both compared states show the other side",
-      withExceptions = AssertionError.class)
   void differenceOfAHiddenSideIsListedAfterAConcurrentSplit() {
     ann.splitText("p", "Then", "q");
     assertDifferenceIsOwnReplacement("Tighten");
+  }
+
+  @Test
+  void differenceOmitsEditsThatNameAnUnseenPart() {
+    ann.splitText("p", "Then", "q");
+    ann.splitText("q", "wait", "r");
+    ann.deleteNode("q");
+    assertDifferenceIsOwnReplacement("M8");
   }
 
   private void assertDifferenceIsOwnReplacement(String replacement) {
