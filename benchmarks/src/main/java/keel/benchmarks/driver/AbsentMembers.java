@@ -51,7 +51,7 @@ final class AbsentMembers {
         long seed = testbed.options.seed;
         EditGenerator generator =
             new EditGenerator(new ManualModel(export, seed), seed + index + 1);
-        drivers.add(new LoadDriver(cluster, generator, testbed.ledger));
+        drivers.add(new LoadDriver(cluster, generator, testbed.ledger, null));
       }
     }
     restoredNodes = insertChapter();

@@ -64,7 +64,8 @@ final class AgingSubject implements AutoCloseable {
     cluster =
         new Cluster(List.of(editor, peers.joinPeer(RECEIVER, peers.createInvitation(EDITOR))));
     try (InputStream export = cluster.openExport(EDITOR, "manual")) {
-      load = new LoadDriver(cluster, new EditGenerator(new ManualModel(export, 1), 1), ledger);
+      load =
+          new LoadDriver(cluster, new EditGenerator(new ManualModel(export, 1), 1), ledger, null);
     }
     restartEditor();
   }

@@ -50,7 +50,6 @@ final class AsyncPeerClient {
   private static final AttributeKey<Exchange> EXCHANGE = AttributeKey.valueOf("exchange");
   private static final String KEY_PREFIX = UUID.randomUUID().toString().substring(0, 13) + "-";
   private static final AtomicLong KEY_COUNTER = new AtomicLong();
-  private static final int QUERY_CONNECTION_LIMIT = 8;
   private static final int BURST_CONNECTION_LIMIT = 8;
   private static final int CHECK_CONNECTION_LIMIT = 2;
   private static final int EDITOR_CONNECTION_LIMIT = 2;
@@ -88,13 +87,14 @@ final class AsyncPeerClient {
   private record Target(Endpoint endpoint, Map<Kind, ChannelPool> pools) {}
 
   private final EventLoop eventLoop;
-  private final int editConnectionLimit;
+  private final int connectionLimit;
   private final AtomicLong disconnectCount = new AtomicLong();
   private volatile Target target;
 
-  AsyncPeerClient(EventLoop eventLoop, Endpoint endpoint, int editConnectionLimit) {
+  /** {@code connectionLimit} applies to edits, and separately to queries. */
+  AsyncPeerClient(EventLoop eventLoop, Endpoint endpoint, int connectionLimit) {
     this.eventLoop = eventLoop;
-    this.editConnectionLimit = editConnectionLimit;
+    this.connectionLimit = connectionLimit;
     target = createTarget(endpoint);
   }
 
@@ -180,11 +180,11 @@ final class AsyncPeerClient {
         endpoint,
         Map.of(
             Kind.EDIT,
-            new FixedChannelPool(bootstrap, initializer, editConnectionLimit),
+            new FixedChannelPool(bootstrap, initializer, connectionLimit),
             Kind.BURST,
             new FixedChannelPool(bootstrap, initializer, BURST_CONNECTION_LIMIT),
             Kind.QUERY,
-            new FixedChannelPool(bootstrap, initializer, QUERY_CONNECTION_LIMIT),
+            new FixedChannelPool(bootstrap, initializer, connectionLimit),
             Kind.EDITOR,
             new FixedChannelPool(bootstrap, initializer, EDITOR_CONNECTION_LIMIT),
             Kind.CHECK,

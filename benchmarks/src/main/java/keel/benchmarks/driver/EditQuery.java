@@ -40,7 +40,7 @@ final class EditQuery {
       AsyncPeerClient client, Batch batch, Duration timeout) throws Exception {
     Response response =
         Tasks.awaitResult(
-            client.postCheck("/edits/missing?waitMs=" + timeout.toMillis(), batch.body()));
+            client.postCheck("/edits/missing?waitMs=" + timeout.toMillis(), batch.body()), timeout);
     if (response.statusCode() != 405) {
       return response
           .requireJson()

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
-import keel.testkit.process.Polling;
 
 /**
  * Finds when each peer shows every edit acknowledged so far and has no postponed merge work. Each
@@ -38,7 +37,7 @@ final class HealClock {
             peer -> {
               AsyncPeerClient client = cluster.getClient(peer);
               long disconnectCount = client.getDisconnectCount();
-              query.requireEdits(cluster, peer, Polling.DEFAULT_TIMEOUT);
+              query.requireEdits(cluster, peer, TIMEOUT);
               JsonNode status =
                   pollStatus(
                       cluster, peer, TREE_HASH_POLL_INTERVAL, each -> each.hasNonNull("treeHash"));

@@ -18,10 +18,12 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import keel.benchmarks.driver.AsyncPeerClient.Response;
 import keel.testkit.network.Partition;
+import keel.testkit.network.Sites;
 import keel.testkit.process.Polling;
 import keel.testkit.workload.EditGenerator;
 import keel.testkit.workload.EditGenerator.Mix;
 import keel.testkit.workload.PlannedEdit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends edits in an open loop: each has a scheduled moment that does not depend on earlier replies,
@@ -44,6 +46,7 @@ final class LoadDriver {
   private final Cluster cluster;
   private final EditGenerator generator;
   private final EditLedger ledger;
+  private final int lastSiteStartIndex;
   private final AtomicLong lastSampleNanos = new AtomicLong(System.nanoTime());
 
   /** Incremented when a peer is killed or separated; a latency across that event is discarded. */
@@ -56,10 +59,11 @@ final class LoadDriver {
   private long markedInsertCount;
   private long markedNanos = System.nanoTime();
 
-  LoadDriver(Cluster cluster, EditGenerator generator, EditLedger ledger) {
+  LoadDriver(Cluster cluster, EditGenerator generator, EditLedger ledger, @Nullable Sites sites) {
     this.cluster = cluster;
     this.generator = generator;
     this.ledger = ledger;
+    lastSiteStartIndex = sites == null ? 0 : sites.getPeerCount() - sites.peerCounts().getLast();
     killCounts = new AtomicIntegerArray(cluster.getPeerCount());
     separationCounts = new AtomicIntegerArray(cluster.getPeerCount());
     partition = Partition.connectAll(cluster.getPeerCount());
@@ -275,7 +279,10 @@ final class LoadDriver {
             .thenRun(
                 () -> {
                   if (countFaults(author) + countFaults(observer) == faultCount) {
-                    phase.recordVisibility(System.nanoTime() - scheduledNanos);
+                    phase.recordVisibility(
+                        System.nanoTime() - scheduledNanos,
+                        author >= lastSiteStartIndex,
+                        observer >= lastSiteStartIndex);
                   }
                 });
   }

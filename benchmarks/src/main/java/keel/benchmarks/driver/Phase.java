@@ -3,13 +3,18 @@ package keel.benchmarks.driver;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.Map;
 import java.util.TreeMap;
+import keel.testkit.network.SiteTraffic;
+import keel.testkit.network.Sites;
 import keel.testkit.process.Json;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 
 /** The measurements of one kind of interval, summed over its repetitions. Thread-safe. */
 final class Phase {
   private final Histogram saveMicros = new Histogram(3);
   private final Histogram visibilityMicros = new Histogram(3);
+  private final Histogram fromLastSiteMicros = new Histogram(3);
+  private final Histogram toLastSiteMicros = new Histogram(3);
   private final Map<String, Long> rejectionCounts = new TreeMap<>();
   private long acknowledgedCount;
   private double seconds;
@@ -19,6 +24,8 @@ final class Phase {
   private double receiverCpuSeconds;
   private double driverCpuSeconds;
   private long sentBytes;
+  private @Nullable SiteTraffic siteTraffic;
+  private double siteTrafficSeconds;
 
   synchronized void countAcknowledgement() {
     acknowledgedCount++;
@@ -32,8 +39,12 @@ final class Phase {
     saveMicros.recordValue(nanos / 1000);
   }
 
-  synchronized void recordVisibility(long nanos) {
+  synchronized void recordVisibility(
+      long nanos, boolean isAuthorInLastSite, boolean isObserverInLastSite) {
     visibilityMicros.recordValue(nanos / 1000);
+    if (isAuthorInLastSite != isObserverInLastSite) {
+      (isAuthorInLastSite ? fromLastSiteMicros : toLastSiteMicros).recordValue(nanos / 1000);
+    }
   }
 
   synchronized void countRejection(String code) {
@@ -44,6 +55,11 @@ final class Phase {
     this.seconds += seconds;
     this.driverCpuSeconds += driverCpuSeconds;
     sentBytes += bytes;
+  }
+
+  synchronized void addSiteTraffic(double seconds, SiteTraffic traffic) {
+    siteTraffic = siteTraffic == null ? traffic : siteTraffic.add(traffic);
+    siteTrafficSeconds += seconds;
   }
 
   synchronized void addPeerInterval(
@@ -58,7 +74,7 @@ final class Phase {
   }
 
   /** Returns the figures that were measured; the others are absent. */
-  synchronized ObjectNode toJson() {
+  synchronized ObjectNode toJson(@Nullable Sites sites) {
     ObjectNode json = Json.MAPPER.createObjectNode();
     json.put("acknowledgedEdits", acknowledgedCount);
     if (!rejectionCounts.isEmpty()) {
@@ -66,6 +82,12 @@ final class Phase {
     }
     putPercentiles(json, "saveMs", saveMicros);
     putPercentiles(json, "visibilityMs", visibilityMicros);
+    putPercentiles(json, "visibilityFromLastSiteMs", fromLastSiteMicros);
+    putPercentiles(json, "visibilityToLastSiteMs", toLastSiteMicros);
+    if (sites != null && siteTraffic != null) {
+      json.set(
+          "betweenSites", SiteFigures.summarizeTraffic(sites, siteTraffic, siteTrafficSeconds));
+    }
     if (seconds > 0) {
       json.put("seconds", Report.roundValue(seconds));
       json.put("driverCpuPercent", Report.roundValue(100 * driverCpuSeconds / seconds));

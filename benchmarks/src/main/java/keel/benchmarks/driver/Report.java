@@ -13,12 +13,15 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import keel.benchmarks.driver.UsageMeter.PeerUsage;
 import keel.benchmarks.driver.UsageMeter.Usage;
+import keel.testkit.network.Sites;
 import keel.testkit.process.Json;
+import org.jspecify.annotations.Nullable;
 
 /** The figures of one scenario. Owned by the scenario's thread, except {@link #getPhase()}. */
 final class Report {
   private final UsageMeter meter;
   private final int editingPeerCount;
+  private final @Nullable Sites sites;
   private final Map<String, Phase> phases = new LinkedHashMap<>();
   private final Map<String, List<Double>> samples = new LinkedHashMap<>();
   private final ObjectNode values = Json.MAPPER.createObjectNode();
@@ -32,8 +35,10 @@ final class Report {
   private record Interval(Phase phase, Reading start, Reading end) {}
 
   /** Peers from the index {@code editingPeerCount} on get no live load. */
-  Report(UsageMeter meter, int editingPeerCount) throws IOException, InterruptedException {
+  Report(UsageMeter meter, int editingPeerCount, @Nullable Sites sites)
+      throws IOException, InterruptedException {
     this.meter = meter;
+    this.sites = sites;
     this.editingPeerCount = editingPeerCount;
     phaseStart = takeReading();
   }
@@ -62,6 +67,11 @@ final class Report {
    */
   void beginMetering(String name) throws IOException, InterruptedException {
     switchMeteredPhase(getPhase(name));
+  }
+
+  /** Also attributes the resource use of the current phase so far to the phase {@code name}. */
+  void copyUsageToPhase(String name) throws IOException, InterruptedException {
+    intervals.add(new Interval(getPhase(name), phaseStart, takeReading()));
   }
 
   private void switchPhase(Phase next) throws IOException, InterruptedException {
@@ -94,6 +104,9 @@ final class Report {
         seconds,
         interval.end().driverCpu().minus(interval.start().driverCpu()).toNanos() / 1e9,
         end.networkBytes() - start.networkBytes());
+    if (start.siteTraffic() != null && end.siteTraffic() != null) {
+      target.addSiteTraffic(seconds, end.siteTraffic().subtract(start.siteTraffic()));
+    }
     end.peers()
         .forEach(
             (peer, after) -> {
@@ -158,7 +171,7 @@ final class Report {
         (name, list) -> json.set(name, summarize(list).set("all", Json.MAPPER.valueToTree(list))));
     json.setAll(values);
     ObjectNode phasesJson = json.putObject("phases");
-    phases.forEach((name, entry) -> phasesJson.set(name, entry.toJson()));
+    phases.forEach((name, entry) -> phasesJson.set(name, entry.toJson(sites)));
     return json;
   }
 

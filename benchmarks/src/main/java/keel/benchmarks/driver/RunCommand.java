@@ -9,12 +9,17 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import keel.testkit.network.KernelNetwork;
+import keel.testkit.network.LinkProperties;
 import keel.testkit.network.Network;
 import keel.testkit.network.PeerAddresses;
 import keel.testkit.network.ProxyNetwork;
 import keel.testkit.network.ScheduledNetwork;
+import keel.testkit.network.SiteLinks;
+import keel.testkit.network.SiteTopology;
+import keel.testkit.network.Sites;
 import keel.testkit.process.Endpoint;
 import keel.testkit.process.Json;
 import keel.testkit.process.Launcher;
@@ -47,16 +52,22 @@ final class RunCommand implements Callable<Integer> {
 
   @Mixin ScenarioOptions options = new ScenarioOptions();
 
-  @Option(names = "--network", description = "The laptops' links: ${COMPLETION-CANDIDATES}.")
+  @Option(names = "--network", description = "The links between peers: ${COMPLETION-CANDIDATES}.")
   NetworkProfile networkProfile = NetworkProfile.LAN;
 
-  @Option(names = "--loss-percent", description = "Packets dropped in each direction.")
+  @Option(
+      names = "--loss-percent",
+      description = "Packets dropped in each direction; with sites, only between them.")
   double lossPercent;
 
-  @Option(names = "--round-trip-ms", description = "Delay between peers, added by a proxy.")
+  @Option(
+      names = "--round-trip-ms",
+      description = "Delay between peers, added by a proxy; with sites, that of their links.")
   int roundTripMillis;
 
-  @Option(names = "--mbit", description = "Rate limit of each peer each way; 0 is none.")
+  @Option(
+      names = "--mbit",
+      description = "Rate limit of each peer each way; with sites, that of their links.")
   double megabitsPerSecond;
 
   @Option(names = "--keel", description = "The bin/keel to measure; by default this checkout's.")
@@ -93,6 +104,7 @@ final class RunCommand implements Callable<Integer> {
   /** Set by bin/keel-bench once it has created a network namespace. */
   private final boolean inNamespace = Boolean.getBoolean("keel.bench.namespace");
 
+  private @Nullable Sites sites;
   private final ObjectNode results = Json.MAPPER.createObjectNode();
   private final List<String> failures = new ArrayList<>();
 
@@ -101,6 +113,8 @@ final class RunCommand implements Callable<Integer> {
     List<Endpoint> endpoints =
         endpointFiles.isEmpty() ? List.of() : Cluster.readEndpoints(endpointFiles);
     peerCount = endpoints.isEmpty() ? peerCount : endpoints.size();
+    SiteTopology topology = networkProfile.getTopology();
+    sites = topology == null ? null : topology.dividePeers(peerCount);
     validateOptions();
     results
         .putObject("setup")
@@ -116,6 +130,9 @@ final class RunCommand implements Callable<Integer> {
         .put("mbit", megabitsPerSecond)
         .put("coresPerPeer", coreCountPerPeer)
         .put("peerJavaOptions", peerJavaOptions);
+    if (sites != null) {
+      results.withObjectProperty("setup").set("sites", Json.MAPPER.valueToTree(sites.peerCounts()));
+    }
     if (endpoints.isEmpty()) {
       runOnLocalPeers();
     } else {
@@ -180,6 +197,9 @@ final class RunCommand implements Callable<Integer> {
       require(
           scenario != Scenario.LONG_HISTORY || peerCount >= LongHistory.MIN_PEER_COUNT,
           "long-history requires at least " + LongHistory.MIN_PEER_COUNT + " peers");
+      require(
+          !scenario.requiresSites() || sites != null,
+          scenario + " requires --network two_sites, five_sites or ship");
       require(scenario != Scenario.RELAY || peerCount >= 3, "relay requires at least 3 peers");
       require(
           !remote || !(scenario.requiresLocalPeers() || scenario == Scenario.INTERRUPTED),
@@ -210,23 +230,37 @@ final class RunCommand implements Callable<Integer> {
     // Without a namespace, concurrent runs share the addresses and need different ports.
     PeerAddresses addresses =
         new PeerAddresses(10_000 + (int) (ProcessHandle.current().pid() % 10_000) * 2);
-    boolean usesProxy = !inNamespace || roundTripMillis > 0 || megabitsPerSecond > 0;
+    boolean usesProxy =
+        !inNamespace || (sites == null && (roundTripMillis > 0 || megabitsPerSecond > 0));
     Duration roundTrip = Duration.ofMillis(roundTripMillis);
     try (Network proxy =
             new ProxyNetwork(addresses, usesProxy ? peerCount : 0, roundTrip, megabitsPerSecond);
+        KernelNetwork kernel =
+            inNamespace ? new KernelNetwork(sites == null ? lossPercent : 0) : null;
         LocalPeers peers =
             new LocalPeers(
                 Launcher.ofScript(keelScript), peerJavaOptions, directory, addresses, usesProxy)) {
       Runtime.getRuntime().addShutdownHook(new Thread(peers::close));
       peers.pinPeers(coreCountPerPeer);
-      KernelNetwork kernel = inNamespace ? new KernelNetwork(lossPercent) : null;
       if (kernel != null && networkProfile != NetworkProfile.LAN) {
         kernel.useLaptopTcp();
       }
+      // The peers measure their real distances from the start, but join at full speed.
+      SiteLinks siteLinks =
+          kernel == null || sites == null
+              ? null
+              : kernel.addSites(
+                  sites,
+                  (source, target) -> getSiteLink(source, target).keepOnlyDelay(),
+                  options.seed);
       System.err.println("starting " + peerCount + " peers in " + directory);
       long startNanos = System.nanoTime();
       List<Endpoint> endpoints = peers.startPeers(manual, peerCount);
       System.err.printf("  started in %.0f ms%n", Tasks.measureMillisSince(startNanos));
+      if (siteLinks != null) {
+        awaitHistories(endpoints);
+        siteLinks.setLinks(this::getSiteLink);
+      }
       if (kernel == null) {
         runScenarios(endpoints, proxy, peers);
       } else {
@@ -244,10 +278,22 @@ final class RunCommand implements Callable<Integer> {
     }
   }
 
+  private LinkProperties getSiteLink(int sourceSite, int targetSite) {
+    return Objects.requireNonNull(networkProfile.getTopology())
+        .getLink(sourceSite, targetSite)
+        .applyOverrides(new LinkProperties(roundTripMillis, megabitsPerSecond, lossPercent));
+  }
+
+  private static void awaitHistories(List<Endpoint> endpoints) throws Exception {
+    try (Cluster cluster = new Cluster(endpoints)) {
+      HealClock.awaitHistory(cluster, cluster.listPeers());
+    }
+  }
+
   private void runScenarios(List<Endpoint> endpoints, Network network, @Nullable LocalPeers peers) {
     try (Cluster cluster = new Cluster(endpoints);
         OpenEditors editors = new OpenEditors(cluster)) {
-      Testbed testbed = new Testbed(cluster, network, peers, options);
+      Testbed testbed = new Testbed(cluster, network, sites, peers, options);
       ScenarioRunner runner = new ScenarioRunner(testbed);
       if (!options.omitsEditors) {
         editors.openAll(testbed.generator::pickSectionId);

@@ -14,6 +14,10 @@ enum Scenario {
   SPLIT,
   SHIFT,
   HEAVY_SHIFT,
+  SITE_SPLIT,
+  SITE_SHIFT,
+  SITE_HEAVY_SHIFT,
+  GATEWAY_FAILURE,
   INTERRUPTED,
   RELAY,
   BURST,
@@ -41,10 +45,18 @@ enum Scenario {
   boolean requiresLocalPeers() {
     return this == RELAY
         || this == CRASHES
+        || this == GATEWAY_FAILURE
         || this == SOURCE_CRASH
         || this == JOIN
         || this == RESTART
         || this == LONG_HISTORY;
+  }
+
+  boolean requiresSites() {
+    return this == SITE_SPLIT
+        || this == SITE_SHIFT
+        || this == SITE_HEAVY_SHIFT
+        || this == GATEWAY_FAILURE;
   }
 
   boolean requiresPartitions() {
@@ -54,6 +66,7 @@ enum Scenario {
         && this != BURST
         && this != LARGE_EDIT
         && this != DEATHS
+        && this != GATEWAY_FAILURE
         && this != JOIN
         && this != RESTART
         && this != LONG_HISTORY;

@@ -21,6 +21,7 @@ import keel.benchmarks.driver.LoadDriver.EditStream;
 import keel.testkit.network.MissedSlotException;
 import keel.testkit.network.Partition;
 import keel.testkit.network.ScheduledNetwork;
+import keel.testkit.network.Sites;
 import keel.testkit.process.PeerClient;
 import keel.testkit.process.Polling;
 import keel.testkit.workload.EditGenerator.Mix;
@@ -133,6 +134,10 @@ final class ScenarioRunner {
       case SHIFT -> runShift(isolateLastPeers(options.getLaptopCount(peerCount)), 20_000, 60_000);
       case HEAVY_SHIFT ->
           runShift(isolateLastPeers(options.getLaptopCount(peerCount)), 300_000, 1_000_000);
+      case SITE_SPLIT -> runShift(separateLastSite(), 30_000, 30_000);
+      case SITE_SHIFT -> runShift(separateLastSite(), 20_000, 60_000);
+      case SITE_HEAVY_SHIFT -> runShift(separateLastSite(), 300_000, 1_000_000);
+      case GATEWAY_FAILURE -> new GatewayFailure(testbed).run();
       case INTERRUPTED -> runInterruptedHeal();
       case RELAY -> runRelay();
       case BURST -> runBurst();
@@ -429,7 +434,9 @@ final class ScenarioRunner {
     int inviter = random.nextInt(peer);
     PictureLoad.addPictures(testbed, _ -> inviter);
     testbed.verifier.awaitSameVersion();
+    testbed.getReport().beginPhase("joining");
     Testbed.JoinResult join = testbed.replaceWithJoiner(peer, inviter);
+    testbed.getReport().endPhase();
     testbed.getReport().addSample("joinToFirstEditMs", join.millis());
     testbed.getReport().addSample("sentDuringJoinMB", join.sentBytes() / 1e6);
   }
@@ -498,6 +505,11 @@ final class ScenarioRunner {
 
   private Partition separateGroup(int defaultCount) {
     return Partition.separateGroup(peerCount, countOfflinePeers(defaultCount));
+  }
+
+  private Partition separateLastSite() {
+    Sites sites = Objects.requireNonNull(testbed.sites);
+    return sites.separateSite(sites.getSiteCount() - 1);
   }
 
   private List<Integer> shufflePeers() {

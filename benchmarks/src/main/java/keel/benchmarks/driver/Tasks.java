@@ -1,5 +1,6 @@
 package keel.benchmarks.driver;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -44,7 +45,13 @@ final class Tasks {
   /** Waits for a response; the timeout catches a peer that accepts a request and never replies. */
   static <T> T awaitResult(Future<T> future)
       throws InterruptedException, ExecutionException, TimeoutException {
-    return future.get(3, TimeUnit.MINUTES);
+    return awaitResult(future, Duration.ZERO);
+  }
+
+  /** Waits for the response to a long poll that the peer may hold for {@code pollTimeout}. */
+  static <T> T awaitResult(Future<T> future, Duration pollTimeout)
+      throws InterruptedException, ExecutionException, TimeoutException {
+    return future.get(pollTimeout.plusMinutes(3).toMillis(), TimeUnit.MILLISECONDS);
   }
 
   static double measureMillisSince(long startNanos) {

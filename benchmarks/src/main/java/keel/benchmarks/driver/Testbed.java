@@ -17,6 +17,7 @@ import keel.benchmarks.driver.HealClock.Completion;
 import keel.benchmarks.driver.LoadDriver.EditStream;
 import keel.testkit.network.Network;
 import keel.testkit.network.Partition;
+import keel.testkit.network.Sites;
 import keel.testkit.process.Endpoint;
 import keel.testkit.workload.EditGenerator;
 import keel.testkit.workload.EditGenerator.Mix;
@@ -38,6 +39,7 @@ final class Testbed {
 
   final Cluster cluster;
   final Network network;
+  final @Nullable Sites sites;
   final ScenarioOptions options;
   final EditLedger ledger;
   final EditGenerator generator;
@@ -54,10 +56,15 @@ final class Testbed {
   private List<Integer> stoppedPeers = List.of();
 
   Testbed(
-      Cluster cluster, Network network, @Nullable LocalPeers localPeers, ScenarioOptions options)
+      Cluster cluster,
+      Network network,
+      @Nullable Sites sites,
+      @Nullable LocalPeers localPeers,
+      ScenarioOptions options)
       throws Exception {
     this.cluster = cluster;
     this.network = network;
+    this.sites = sites;
     this.localPeers = localPeers;
     this.options = options;
     ledger = new EditLedger(cluster.getPeerCount());
@@ -65,8 +72,9 @@ final class Testbed {
     List<ExportedNode> nodes = new ArrayList<>();
     verifier.verifyCluster(nodes::add);
     generator = new EditGenerator(new ManualModel(nodes, options.seed), options.seed);
-    load = new LoadDriver(cluster, generator, ledger);
-    report = new Report(new UsageMeter(cluster, network, localPeers), options.editingPeerCount);
+    load = new LoadDriver(cluster, generator, ledger, sites);
+    report =
+        new Report(new UsageMeter(cluster, network, localPeers), options.editingPeerCount, sites);
     partition = Partition.connectAll(cluster.getPeerCount());
   }
 
@@ -75,7 +83,8 @@ final class Testbed {
   }
 
   Report startReport() throws Exception {
-    report = new Report(new UsageMeter(cluster, network, localPeers), options.editingPeerCount);
+    report =
+        new Report(new UsageMeter(cluster, network, localPeers), options.editingPeerCount, sites);
     return report;
   }
 
@@ -242,6 +251,9 @@ final class Testbed {
     List<Integer> observers =
         cluster.listPeers().stream().filter(peer -> !stoppedPeers.contains(peer)).toList();
     List<Completion> completions = HealClock.awaitAcknowledgedEdits(cluster, ledger, observers);
+    if (sites != null) {
+      report.copyUsageToPhase("untilIdentical");
+    }
     faultTask.get();
     recordCompletions(name, healNanos, completions);
     recordReceivedBytes(statuses, completions);

@@ -9,7 +9,9 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import keel.testkit.network.KernelNetwork;
 import keel.testkit.network.Network;
+import keel.testkit.network.SiteTraffic;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the peers' resource use: from /proc for local peers, and from /status for the others. */
@@ -24,8 +26,10 @@ final class UsageMeter {
    *
    * @param peers by peer index; a peer that is down or does not answer is absent
    * @param networkBytes the traffic of all peers, or 0 if they count their own
+   * @param siteTraffic null without sites, or if a counter could not be read
    */
-  record Usage(Map<Integer, PeerUsage> peers, long networkBytes) {}
+  record Usage(
+      Map<Integer, PeerUsage> peers, long networkBytes, @Nullable SiteTraffic siteTraffic) {}
 
   /** A memory figure, with its names in the report, in /proc/PID/status and in /status. */
   record MemoryField(String reportName, String linuxName, String statusName) {}
@@ -51,7 +55,10 @@ final class UsageMeter {
       throws IOException, InterruptedException {
     if (localPeers != null) {
       return CompletableFuture.completedFuture(
-          new Usage(localPeers.readUsage(includesMemory), network.countSentBytes().orElse(0)));
+          new Usage(
+              localPeers.readUsage(includesMemory),
+              network.countSentBytes().orElse(0),
+              network instanceof KernelNetwork kernel ? kernel.countSiteTraffic() : null));
     }
     Map<Integer, PeerUsage> peers = new ConcurrentHashMap<>();
     CompletableFuture<?>[] replies = new CompletableFuture<?>[cluster.getPeerCount()];
@@ -69,7 +76,7 @@ final class UsageMeter {
     }
     return CompletableFuture.allOf(replies)
         .orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS)
-        .handle((_, _) -> new Usage(Map.copyOf(peers), 0));
+        .handle((_, _) -> new Usage(Map.copyOf(peers), 0, null));
   }
 
   private static PeerUsage parseUsage(JsonNode status) {

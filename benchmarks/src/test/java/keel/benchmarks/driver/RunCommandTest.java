@@ -61,7 +61,7 @@ class RunCommandTest {
     try (Network network = new ProxyNetwork(addresses, 2, Duration.ZERO, 0);
         LocalPeers peers = new LocalPeers(launcher, "", directory, addresses, true);
         Cluster cluster = new Cluster(peers.startPeers(manual, 2))) {
-      Testbed testbed = new Testbed(cluster, network, peers, new ScenarioOptions());
+      Testbed testbed = new Testbed(cluster, network, null, peers, new ScenarioOptions());
       cluster.setOnline(1, false);
       testbed.saveEdit(1, Operations.formatRelabel("root", "lost"));
       String editId = testbed.ledger.listEdits(1).getFirst();
@@ -78,6 +78,8 @@ class RunCommandTest {
     "run usual --peers 1, at least 2 peers",
     "run trace, requires --trace",
     "run laptop --peers 4 --offline-peers 4, --offline-peers=4",
+    "run site-split, requires --network two_sites",
+    "run usual --network five_sites --peers 4, at least 5 peers",
     "run usual --loss-percent 2, requires a network namespace"
   })
   void rejectsBadArgumentsBeforeStartingPeers(String arguments, String expectedMessage) {

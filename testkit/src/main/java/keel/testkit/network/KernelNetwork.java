@@ -6,7 +6,11 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.net.NetworkInterface;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Drops packets between {@link PeerAddresses} with nftables. The drop is on the receiving hook, so
@@ -19,6 +23,8 @@ public final class KernelNetwork implements Network {
   private static final String BETWEEN_PEERS =
       "ip saddr " + PeerAddresses.SUBNET + " ip daddr " + PeerAddresses.SUBNET;
   private static final String FLUSH_PARTITION = "flush chain ip keel partition\n";
+
+  private @Nullable SiteLinks siteLinks;
 
   /** Installs the rules. {@code lossPercent} of the packets are dropped in each direction. */
   public KernelNetwork(double lossPercent) throws IOException, InterruptedException {
@@ -58,6 +64,48 @@ public final class KernelNetwork implements Network {
     return new SharedMedium(peers, megabitsPerSecond);
   }
 
+  /**
+   * Divides the peers into {@code sites}; {@code links} maps a source and a target site to their
+   * link. Call this at most once, and without {@link #addSharedMedium}.
+   */
+  public SiteLinks addSites(
+      Sites sites, BiFunction<Integer, Integer, LinkProperties> links, long seed)
+      throws IOException, InterruptedException {
+    useLaptopTcp();
+    Nftables.applyScript(
+        """
+        add set ip keel receivers { type ipv4_addr; counter; elements = %s; }
+        add rule ip keel receive ip saddr %s ip daddr @receivers
+        """
+            .formatted(
+                formatHosts(Partition.listRange(0, sites.getPeerCount())), PeerAddresses.SUBNET));
+    siteLinks = new SiteLinks(sites, links, seed);
+    return siteLinks;
+  }
+
+  /** Returns the links of {@link #addSites}, or null if all peers are in one site. */
+  public @Nullable SiteLinks getSiteLinks() {
+    return siteLinks;
+  }
+
+  /** Returns the traffic since {@link #addSites}, or null if all peers are in one site. */
+  public @Nullable SiteTraffic countSiteTraffic() throws IOException, InterruptedException {
+    if (siteLinks == null) {
+      return null;
+    }
+    List<Long> inboundBytes = siteLinks.countInboundBytes();
+    Map<String, Long> bytesByHost = Nftables.readSetCounters("keel", "receivers");
+    return new SiteTraffic(
+        inboundBytes,
+        Partition.listRange(0, siteLinks.getSites().getPeerCount()).stream()
+            .map(peer -> Objects.requireNonNull(bytesByHost.get(PeerAddresses.getHost(peer))))
+            .toList());
+  }
+
+  private static String formatHosts(List<Integer> peers) {
+    return peers.stream().map(PeerAddresses::getHost).collect(joining(",", "{", "}"));
+  }
+
   /** Gives new connections between peers the packet size and congestion control of laptops. */
   public void useLaptopTcp() throws IOException, InterruptedException {
     // Without the segment limit, one dropped packet would be 64 KB instead of an Ethernet frame.
@@ -85,16 +133,22 @@ public final class KernelNetwork implements Network {
   public void applyPartition(Partition partition) throws IOException, InterruptedException {
     StringBuilder script = new StringBuilder(FLUSH_PARTITION);
     for (List<Integer> side : partition.sides()) {
-      String hosts = side.stream().map(PeerAddresses::getHost).collect(joining(",", "{", "}"));
+      String hosts = formatHosts(side);
       script.append("add rule ip keel partition ip saddr " + hosts);
       script.append(" ip daddr != " + hosts + " drop\n");
     }
     Nftables.applyScript(script.toString());
+    if (siteLinks != null) {
+      siteLinks.setPartition(partition);
+    }
   }
 
   @Override
   public long healPartition() throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
+    if (siteLinks != null) {
+      siteLinks.setPartition(Partition.connectAll(siteLinks.getSites().getPeerCount()));
+    }
     Nftables.applyScript(FLUSH_PARTITION);
     return startNanos;
   }
@@ -107,5 +161,9 @@ public final class KernelNetwork implements Network {
   }
 
   @Override
-  public void close() {}
+  public void close() throws IOException {
+    if (siteLinks != null) {
+      siteLinks.close();
+    }
+  }
 }

@@ -2,9 +2,13 @@ package keel.testkit.network;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Runs the programs that configure the kernel's packet filter. */
 final class Nftables {
@@ -13,6 +17,17 @@ final class Nftables {
   /** Applies {@code script} as one transaction. */
   static void applyScript(String script) throws IOException, InterruptedException {
     finishCommand(startScript(), script);
+  }
+
+  /** Returns the byte counter of each element of {@code set}, in the IPv4 {@code table}. */
+  static Map<String, Long> readSetCounters(String table, String set)
+      throws IOException, InterruptedException {
+    String json = runCommand(List.of("nft", "-j", "list", "set", "ip", table, set), "");
+    Map<String, Long> bytesByElement = new HashMap<>();
+    for (JsonNode element : new ObjectMapper().readTree(json).findParents("val")) {
+      bytesByElement.put(element.get("val").asText(), element.at("/counter/bytes").asLong());
+    }
+    return bytesByElement;
   }
 
   /** Starts nft ahead of time, so that {@link #finishCommand} applies a script with less delay. */

@@ -21,10 +21,17 @@ public record PeerAddresses(int listenPort) {
   /** Returns the index of the peer that owns {@code address}, or -1. */
   static int findPeer(InetAddress address) {
     byte[] octets = address.getAddress();
-    if (octets.length != 4 || octets[0] != 127 || octets[1] != 77) {
+    return octets.length == 4 ? findPeer(octets, 0) : -1;
+  }
+
+  /** Returns the index of the peer that owns the IPv4 address at {@code offset}, or -1. */
+  static int findPeer(byte[] bytes, int offset) {
+    if (bytes[offset] != 127 || bytes[offset + 1] != 77) {
       return -1;
     }
-    return Byte.toUnsignedInt(octets[2]) * HOSTS_PER_OCTET + Byte.toUnsignedInt(octets[3]) - 1;
+    return Byte.toUnsignedInt(bytes[offset + 2]) * HOSTS_PER_OCTET
+        + Byte.toUnsignedInt(bytes[offset + 3])
+        - 1;
   }
 
   public InetSocketAddress getListenAddress(int peer) {
