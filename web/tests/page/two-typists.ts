@@ -1,7 +1,8 @@
 /** A fixture for two users who type in one paragraph, with a fixed order of their keys. */
 import type { Page, Route } from "@playwright/test";
-import { expect, waitUntilSaved } from "../support/fixtures";
+import { expect, waitForConvergence, waitUntilSaved } from "../support/fixtures";
 import type { TestPeer } from "../support/peer";
+import { SlowLink } from "../support/slow-link";
 import { OpenSection, test as base } from "./open-section";
 import { createManual, createParagraph, expectTexts, readTexts } from "./support";
 
@@ -69,7 +70,23 @@ export const test = base.extend<{
   openTypists: (text: string) => Promise<[Typist, Typist]>;
   /** Each uses a peer of their own. */
   openRemoteTypists: (...texts: string[]) => Promise<[Typist, Typist]>;
+  /** The links to those peers. */
+  typistLinks: SlowLink[];
+  /** Presses each key in turn, so that no peer has another's key before it saves its own. */
+  pressConcurrentKeys: (...presses: [Typist, key: string][]) => Promise<void>;
 }>({
+  // eslint-disable-next-line no-empty-pattern -- Playwright requires a destructuring pattern.
+  typistLinks: ({}, use) => use([new SlowLink(), new SlowLink()]),
+  pressConcurrentKeys: ({ typistLinks }, use) =>
+    use(async (...presses) => {
+      const resumeCallbacks = typistLinks.map((link) => link.pauseDelivery());
+      for (const [{ page }, key] of presses) {
+        await page.keyboard.press(key);
+        await waitUntilSaved(page);
+      }
+      for (const resumeDelivery of resumeCallbacks) resumeDelivery();
+      await waitForConvergence(...presses.map(([{ peer }]) => peer));
+    }),
   openTypists: ({ openSection, openEditor }, use) =>
     use(async (text) => {
       const section = await openSection(createParagraph(text));
@@ -77,9 +94,9 @@ export const test = base.extend<{
       await expectTexts(page, [text]);
       return createTypists(section, new OpenSection(page, section.peer, section.id));
     }),
-  openRemoteTypists: ({ startPeers, openEditor }, use) =>
+  openRemoteTypists: ({ startPeers, openEditor, typistLinks }, use) =>
     use(async (...texts) => {
-      const peers = await startPeers(createManual(...texts.map(createParagraph)));
+      const peers = await startPeers(createManual(...texts.map(createParagraph)), 2, typistLinks);
       const id = await peers[0].findNodeId("Pumps");
       const openPage = async (peer: TestPeer, name: string) => {
         const page = await openEditor(peer, name, id);

@@ -8,6 +8,7 @@ import type { PageModel } from "../model/page-model";
 import { hasSameCharacters } from "../model/runs";
 import type { PageSession } from "../sync/session";
 import type { Draft } from "./draft";
+import { continuesHiddenKey } from "./typing-run";
 
 export interface Junctions {
   isAtStart?: boolean;
@@ -85,6 +86,9 @@ export function separateFromJunctions(draft: Draft, text: string): void {
   const { from, to, junctions } = draft;
   if (!junctions.isAtStart && !junctions.isAtEnd) return;
   draft.junctions = {};
+  // The peer applies such a key to its author's own version, which has no junction.
+  if (draft.isCollapsed && draft.run && continuesHiddenKey(draft.run, draft.node, to.offset))
+    return;
   // The run would take the joined text for concurrent typing, and describe the text before the join.
   draft.run = undefined;
   if (junctions.isAtEnd && formsWord(text, draft.getText(to).slice(to.offset))) {

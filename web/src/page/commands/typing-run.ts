@@ -4,7 +4,7 @@
  */
 import { createRandomKey } from "../../api/client";
 import { clampOffset, createTextAnchor, type Anchor, type Position } from "../model/anchors";
-import { getSibling, type PageNode } from "../model/page-model";
+import { getSibling, hasTextConflict, type PageNode } from "../model/page-model";
 import { findRanges, hasSameCharacters, sliceRuns } from "../model/runs";
 import { isLocalId, type Change, type SeenText } from "../sync/intents";
 import type { PageSession } from "../sync/session";
@@ -60,15 +60,13 @@ export function resumeRun(
 ): TypingRun | undefined {
   const word = run.unfinishedWord;
   // While the page shows no change, the peer may already have a conflict.
-  if (word && from === to && (isDisputed(node, to) ? !word.isDeletion : node.text === word.text))
+  if (
+    word &&
+    from === to &&
+    (hasTextConflict(node, to) ? !word.isDeletion : node.text === word.text)
+  )
     return { cursor: word.cursor, ownVersion: run.ownVersion };
   return isExpired(run) ? undefined : run;
-}
-
-function isDisputed({ conflicts = [] }: PageNode, offset: number): boolean {
-  return conflicts.some(
-    ({ kind, from, to }) => kind === "concurrent_text" && from <= offset && offset <= to,
-  );
 }
 
 /** Returns the caret and the text that `splice` gives its author. */
@@ -106,9 +104,17 @@ export function findHiddenVersion(
   const [next] = sliceRuns(seen.runs, hiddenEnd, anchor.offset);
   const continuesHidden =
     !next || isLocalId(next.source) || !/\s/.test(seen.text.slice(hiddenEnd, anchor.offset));
-  return hiddenEnd > 0 && continuesHidden && isDisputed(node, offset - (anchor.offset - hiddenEnd))
+  return hiddenEnd > 0 &&
+    continuesHidden &&
+    hasTextConflict(node, offset - (anchor.offset - hiddenEnd))
     ? structuredClone(run.ownVersion)
     : undefined;
+}
+
+/** Returns whether a key at `offset` follows a key of `run` that a conflict hides. */
+export function continuesHiddenKey(run: TypingRun, node: PageNode, offset: number): boolean {
+  const resumed = run.wasHidden ? resumeRun(run, node, offset, offset) : undefined;
+  return resumed !== undefined && findHiddenVersion(resumed, node, offset) !== undefined;
 }
 
 function isExpired({ changeMillis, origin }: TypingRun): boolean {

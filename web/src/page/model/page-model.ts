@@ -240,3 +240,10 @@ export function listRows(model: PageModel, table: PageNode): PageNode[] {
     child.cells ? [child] : listChildren(model, child).filter((row) => row.cells),
   );
 }
+
+/** Returns whether a text conflict of `node` touches the range from `from` to `to`. */
+export function hasTextConflict({ conflicts = [] }: PageNode, from: number, to = from): boolean {
+  return conflicts.some(
+    (conflict) => conflict.kind === "concurrent_text" && conflict.from <= to && from <= conflict.to,
+  );
+}

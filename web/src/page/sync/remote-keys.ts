@@ -54,6 +54,8 @@ export class RemoteKeys {
       const range = ranges.find(({ from, to }) => from === 0 || (from <= count && count < to));
       // The peer has no version that lacks these characters but has a later split or join.
       if (range && arrival.precedesBreak) return 0;
+      // Nor has it one with their author's later keys elsewhere in the text.
+      if (!range && ranges.length > 0) count = 0;
       if (range) [count, timeMillis] = [range.to, arrival.timeMillis];
     }
     return count < node.text.length && Date.now() - timeMillis <= maxAgeMillis ? count : 0;

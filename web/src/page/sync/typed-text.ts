@@ -37,7 +37,7 @@ export function isLiveInsertion({ isInsertion, savedMillis }: TypedText): boolea
 }
 
 /**
- * Returns the range of `typed` in `model`, unless it is divided, has a text conflict, or its
+ * Returns the range of `typed` in `model`, unless it is divided, or its
  * removal would change a word that a colleague has typed beside it.
  */
 export function findTypedRange(
@@ -47,17 +47,12 @@ export function findTypedRange(
   const [range, ...otherRanges] = findCharacters(model, runs);
   if (!range || otherRanges.length > 0) return undefined;
   const { node, from, to } = range;
-  const isDisputed = node.conflicts?.some(
-    (conflict) => conflict.kind === "concurrent_text" && conflict.from <= to && from <= conflict.to,
-  );
   const isBlank = (index: number) => !/\S/.test(node.text.charAt(index));
   const isSafeEdge = (outer: number, inner: number, opposite: number, earlier: Run[]) =>
     isBlank(outer) ||
     (isBlank(inner) && isBlank(opposite)) ||
     subtractRuns(sliceRuns(node.runs, outer, outer + 1), earlier).length === 0;
-  return !isDisputed &&
-    isSafeEdge(from - 1, from, to, start.left) &&
-    isSafeEdge(to, to - 1, from - 1, start.right)
+  return isSafeEdge(from - 1, from, to, start.left) && isSafeEdge(to, to - 1, from - 1, start.right)
     ? range
     : undefined;
 }

@@ -5,6 +5,7 @@
 import type { NodeId } from "../../api/types";
 import { createTextAnchor, resolveAnchor } from "../model/anchors";
 import type { AnchoredSelection, NodeRange } from "../model/anchors";
+import { hasTextConflict } from "../model/page-model";
 import { applyAliases, createLocalId, type Aliases, type Intent } from "./intents";
 import type { PageSession } from "./session";
 import { extendTypedText, findTypedRange, isLiveInsertion, type TypedText } from "./typed-text";
@@ -86,10 +87,11 @@ export class UndoHistory {
     }
   }
 
-  /** Returns the range that remains of the live typing whose `undo` the peer has skipped. */
+  /** Returns the range that remains of the live typing whose `undo` the peer has skipped, unless it is disputed. */
   findLiveInsertion(undo: Intent): NodeRange | undefined {
     const typed = this.findUndoneTyping(undo);
-    return typed && isLiveInsertion(typed) ? findTypedRange(this.session.model, typed) : undefined;
+    const range = typed && isLiveInsertion(typed) && findTypedRange(this.session.model, typed);
+    return range && !hasTextConflict(range.node, range.from, range.to) ? range : undefined;
   }
 
   private findUndoneTyping(undo: Intent): TypedText | null | undefined {

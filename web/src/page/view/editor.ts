@@ -54,6 +54,7 @@ export interface EditorListener {
 
 /** Keystrokes that follow each other within this time are one step of the undo history. */
 const TYPING_STEP_MILLIS = 1000;
+const CARET_KEY_PATTERN = /^(Home|End|Arrow\w+|Page\w+)$/;
 const CELL_SELECTION_CLASS = "page-selects-cells";
 
 export class Editor {
@@ -127,7 +128,7 @@ export class Editor {
       handleTextInput: (_view, _from, _to, text) => this.typeAcrossFields(text),
     });
     const { dom } = this.view;
-    dom.addEventListener("keydown", () => this.flushInput(), { capture: true });
+    dom.addEventListener("keydown", ({ key }) => this.prepareKey(key), { capture: true });
     // Text from an emoji picker or dictation has no key event.
     dom.addEventListener("beforeinput", (event) => {
       const { inputType, data } = event;
@@ -506,6 +507,13 @@ export class Editor {
 
   private retryAfterConfirmation({ unconfirmedDeletion }: Draft, input: () => unknown): void {
     if (unconfirmedDeletion) void this.deletionPrompt.queueInput(unconfirmedDeletion, input);
+  }
+
+  /** A caret key that cannot move the caret still leaves the user's hidden side of a conflict. */
+  private prepareKey(key: string): void {
+    this.flushInput();
+    const run = this.caretRun?.run;
+    if (run?.ownVersion && run.wasHidden && CARET_KEY_PATTERN.test(key)) this.startTypingRun();
   }
 
   private startTypingRun(): void {

@@ -1,0 +1,69 @@
+/** Keys of a user whose latest text is a side of a conflict, or could become one. */
+import { SKIPPED_UNDO_NOTICE } from "../../src/common/page-contract";
+import { expect } from "../support/fixtures";
+import { expectTexts } from "./support";
+import { test } from "./two-typists";
+
+test("a word stays whole if its first key crosses a join", async ({
+  openRemoteTypists,
+  pressConcurrentKeys,
+}) => {
+  const [ann, bo] = await openRemoteTypists("Use", "50 bolts");
+  await ann.selectText("Use|");
+  await bo.selectText("|50 bolts");
+  await ann.typeText(" ");
+  await pressConcurrentKeys([ann, "M"], [bo, "Backspace"]);
+  await expectTexts(ann.page, ["Use 50 bolts"]);
+
+  await ann.typeText("12");
+
+  expect(await ann.listSides()).toEqual(["Use M12 50 bolts", "Use 50 bolts"]);
+});
+
+test("Backspace after Home leaves the user's hidden side whole", async ({
+  openRemoteTypists,
+  pressConcurrentKeys,
+}) => {
+  const [ann, bo] = await openRemoteTypists("open valve 2");
+  await ann.selectText("|open valve 2");
+  await bo.selectText("open valve |2", "open valve 2|");
+  await pressConcurrentKeys([ann, "N"], [bo, "3"]);
+  await expectTexts(ann.page, ["open valve 3"]);
+  await ann.typeText("ow ");
+
+  await ann.page.keyboard.press("Home");
+  await ann.page.keyboard.press("Backspace");
+
+  expect(await ann.listSides()).toContain("Now open valve 2");
+});
+
+test("a skipped undo selects a number that is the shown side", async ({ openRemoteTypists }) => {
+  const [ann, bo] = await openRemoteTypists("Set to ");
+  for (const typist of [ann, bo]) await typist.selectText("Set to |");
+  await ann.typeText("125");
+  await bo.typeText("480");
+  const [author, hiddenText] =
+    (await ann.readSectionText()) === "Set to 125" ? [ann, "Set to 480"] : [bo, "Set to 125"];
+
+  await author.undoStep();
+  await expect(author.page.getByText(SKIPPED_UNDO_NOTICE.message)).toBeVisible();
+  await author.typeText("130");
+
+  expect(await author.listSides()).toEqual(["Set to 130", hiddenText]);
+});
+
+test("a first key keeps a prepended word whose author has typed elsewhere since", async ({
+  openRemoteTypists,
+}) => {
+  const [ann, bo] = await openRemoteTypists("open valve 2");
+  await bo.selectText("|open valve 2");
+  await bo.typeText("slowly ");
+  await bo.selectText("slowly open valve 2|");
+  await bo.typeText(" now");
+
+  await ann.selectText("|slowly open valve 2 now");
+  await ann.typeText("Then ");
+
+  await expectTexts(ann.page, ["Then slowly open valve 2 now"]);
+  expect(await ann.listSides()).toEqual([]);
+});
