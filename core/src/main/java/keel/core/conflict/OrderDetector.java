@@ -17,6 +17,7 @@ import keel.core.state.EntryKind;
 import keel.core.state.Node;
 import keel.core.state.NodeSource;
 import keel.core.tree.AnchorPair;
+import keel.core.tree.Placements;
 import keel.core.tree.TextAnchor;
 
 /**
@@ -32,7 +33,7 @@ public final class OrderDetector {
     for (NodeText.Segment segment : text.segments()) {
       for (Entry.SeenOrder order : listEntries(segment.member())) {
         for (AnchorPair pair : listReversedPairs(nodes, order)) {
-          if (hasConcurrentEntry(pair, order)
+          if (hasConcurrentEntry(nodes, pair, order)
               && hasContent(nodes, pair.firstHost())
               && hasContent(nodes, pair.secondHost())
               && !hasPositionConflict(nodes, pair)) {
@@ -102,11 +103,9 @@ public final class OrderDetector {
    */
   public static LongList listMoveIds(NodeSource nodes, Node node) {
     LongList ids = listPositionIds(node);
-    Node holder =
-        node.placement.kind() == EntryKind.TARGET
-            ? UnseenCrossings.findTargetHolder(nodes, node)
-            : node;
+    Node holder = findPlacementHolder(nodes, node);
     if (holder.id != node.id) { // The entries of the holder say what its move was.
+      ids.rem(node.placement.id());
       ids.removeAll(listPositionIds(holder));
       ids.addAll(listMoveIds(nodes, holder));
     }
@@ -132,9 +131,31 @@ public final class OrderDetector {
     return ids;
   }
 
-  /** Returns whether an edit that is concurrent with {@code order} has positioned a carrier. */
-  private static boolean hasConcurrentEntry(AnchorPair pair, Entry.SeenOrder order) {
+  /**
+   * Returns the member from which {@code node} has inherited its target, if that member is still at
+   * the target's position, or else {@code node}. Concurrent restores write equal positions.
+   */
+  private static Node findPlacementHolder(NodeSource nodes, Node node) {
+    if (node.placement.kind() != EntryKind.TARGET) {
+      return node;
+    }
+    Node holder = UnseenCrossings.findTargetHolder(nodes, node);
+    return Placements.streamPlacements(holder)
+            .anyMatch(
+                target ->
+                    target.id() == node.placement.id() && target.hasSamePosition(holder.placement))
+        ? holder
+        : node;
+  }
+
+  /**
+   * Returns whether an edit that is concurrent with {@code order} has positioned a carrier, either
+   * directly or through a target that the carrier has inherited.
+   */
+  private static boolean hasConcurrentEntry(
+      NodeSource nodes, AnchorPair pair, Entry.SeenOrder order) {
     return pair.exclusiveCarriers().stream()
+        .flatMap(carrier -> Stream.of(carrier, findPlacementHolder(nodes, carrier)))
         .flatMap(carrier -> listEntries(carrier).stream())
         .anyMatch(other -> !order.covers(other.id()) && !other.covers(order.id()));
   }

@@ -65,7 +65,8 @@ public final class UnseenCrossings {
     if (crossings.isEmpty() || part.placement.kind() != EntryKind.TARGET) {
       return;
     }
-    Node holder = findTargetHolder(nodes, part);
+    Node source = findTargetHolder(nodes, part);
+    Node holder = source.placement.id() == part.placement.id() ? source : part;
     for (List<Entry.Crossing> group : Regroupings.groupByNode(crossings)) {
       if (group.stream()
           .allMatch(
@@ -89,7 +90,7 @@ public final class UnseenCrossings {
         return node;
       }
     }
-    return holder.placement.id() == node.placement.id() ? holder : node;
+    return holder;
   }
 
   /** Returns whether {@code crossing} splits off only text that {@code split} has split off. */

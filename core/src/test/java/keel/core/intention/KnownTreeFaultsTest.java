@@ -247,7 +247,6 @@ class KnownTreeFaultsTest {
 
   /** See journal/intention-runs-tree.md. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void restoredPartOfTwoEqualSplitsPassesNoInsert() {
     checkSeeds(WorkloadType.STRUCTURE, 300044182);
   }
