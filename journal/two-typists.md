@@ -51,6 +51,23 @@ It requires an equal removal, because two new sentences may start with the same 
 **A third head without the sentence** (`sentences` seed 40007476). Every word then counted as changed, so the sentence's author counted as a typist,
 and two insertions around one of their words combined. A site's text is now older if another site's word divides it.
 
+## Enter before an older conflict
+
+Undo seed 27 showed "B" for "BdN" in 1 of 4 runs. The first guess, a faulty undo, was wrong: the skipped undos only left a stored conflict in the paragraph.
+One user then typed "A15M " at its start and pressed Enter, while the other appended "BdN". The editor took any text conflict for a competing line, so it
+[moved the line](own-version-split.md) and removed it from its author's own version. That version lacked "dN", which the page already showed.
+The sentence rule made the removal conflict with those keys. In a reduced case without undo, the line showed twice instead (4 of 4 runs).
+
+| Option | Result |
+| --- | --- |
+| Ignore a conflict whose sides all start with the line | Not built: in the reduced case, the hidden side had only the words before the line's first digit. |
+| Let the peer apply the removal to the merged text | Not built: it cannot tell this removal from one whose author had not seen the keys. |
+| Split if the text behind the line has changed | Not built: a split would store a live conflict with an appended word, which the removal ends. |
+| **Count only the sides that appeared after the line's first key** | Chosen. Nothing changes in a paragraph that had no conflict at that key. |
+
+With this change alone, seed 27 passed 18 of 18 runs, and undo seeds 7 to 26 and 28 to 46 passed once each. `two-typists.spec.ts` has the reduced case.
+Why the seed's runs differed was not traced; the order of the random site ids is the likely cause.
+
 ## Open
 
 In the other two real-time failures, both users typed in one word, and one pressed Enter. A split stores the merge, so a word stayed unfinished or fused,
