@@ -2162,21 +2162,23 @@ components:
         passphrase: { type: string }
     Decision:
       type: object
-      required: [verdict, author, timeMillis, reason, isSelfApproval, isInEffect]
+      required: [verdict, author, timeMillis, reason, isSelfApproval, isAuthorized, isInEffect]
       properties:
         verdict: { $ref: "#/components/schemas/Verdict" }
         author: { type: string }
         timeMillis: { type: integer, format: int64 }
         reason: { type: string }
         isSelfApproval: { type: boolean }
-        isInEffect: { type: boolean, description: "False if it was concurrent with its signer's demotion or cancellation, or the section has left their scope" }
+        isInEffect: { type: boolean, description: "False only for an unauthorized approval. A rejection or withdrawal always applies." }
+        isAuthorized: { type: boolean, description: "False if it was concurrent with its signer's demotion or cancellation, or the section has left their scope" }
     ApprovalStatus:
       type: object
-      required: [node, status]
+      required: [node, status, statusText]
       properties:
         node: { type: string }
         status: { enum: [draft, approved, changed, unchecked] }
-        approval: { $ref: "#/components/schemas/Decision" }
+        statusText: { type: string, description: "The line of a printed sheet, which names the approvers of the subsections too" }
+        approval: { $ref: "#/components/schemas/Decision", description: That of its own content }
     ApprovalStatuses:
       type: object
       required: [items]

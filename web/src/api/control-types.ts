@@ -35,12 +35,15 @@ export interface Decision {
   timeMillis: number;
   reason: string;
   isSelfApproval: boolean;
+  isAuthorized: boolean;
   isInEffect: boolean;
 }
 
 export interface ApprovalStatus {
   node: NodeId;
   status: "draft" | "approved" | "changed" | "unchecked";
+  /** The line of a printed sheet. */
+  statusText: string;
   approval?: Decision;
 }
 

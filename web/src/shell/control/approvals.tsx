@@ -100,10 +100,13 @@ function DecisionView({ decision }: { decision: Decision }) {
         {decision.isSelfApproval && " (self-approval)"}
       </div>
       <p>{decision.reason}</p>
-      {!decision.isInEffect && (
+      {!decision.isAuthorized && (
         <p class="query-error">
-          This does not count: the signer’s role or key was removed meanwhile, or the section is now
-          outside their part of the manual.
+          The signer’s role or key was removed meanwhile, or the section is now outside their part
+          of the manual.{" "}
+          {decision.isInEffect
+            ? "This still applies, since it may report a wrong value."
+            : "This does not count, and neither does an approval that it replaced."}
         </p>
       )}
     </div>
@@ -139,6 +142,7 @@ function SectionCard({ workspace, section }: { workspace: Workspace; section: No
       {review.status === "changed" && review.unapprovedCount === 0 && (
         <p class="detail">A subsection is not approved.</p>
       )}
+      {review.status === "approved" && <p class="detail">{review.statusText}</p>}
       {review.decisions.map((decision) => (
         <DecisionView decision={decision} />
       ))}

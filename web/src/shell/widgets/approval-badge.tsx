@@ -1,7 +1,6 @@
 import type { ApprovalStatus } from "../../api/control-types";
 import type { NodeId } from "../../api/types";
 import { useQuery } from "../state/use-query";
-import { formatTime } from "../state/wording";
 import type { Workspace } from "../state/workspace";
 
 const STATUSES = {
@@ -34,12 +33,8 @@ export function useApprovalStatuses(
 
 export function ApprovalBadge({ item, isShort }: { item: ApprovalStatus; isShort?: boolean }) {
   const { label, shortLabel, tone } = STATUSES[item.status];
-  const { approval } = item;
-  const title = approval
-    ? `${label} by ${approval.author}, ${formatTime(approval.timeMillis)}`
-    : label;
   return (
-    <span class={`badge ${tone}`} title={title}>
+    <span class={`badge ${tone}`} title={item.statusText}>
       {isShort ? shortLabel : label}
     </span>
   );

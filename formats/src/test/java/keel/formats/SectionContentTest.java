@@ -5,10 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import keel.core.Mark;
+import keel.core.NodeView;
 import keel.core.Operation;
 import keel.core.document.Document;
 import keel.formats.approval.SectionContent;
 import keel.formats.approval.SectionReader;
+import keel.formats.xml.Reserved;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,6 +53,58 @@ class SectionContentTest {
 
     XmlFixture.applyEdit(
         document, new Operation.Splice(XmlFixture.findNode(document, text).id(), 0, 1, "X", null));
+
+    assertThat(SectionContent.hashLines(readSection(document, "Seal").lines()))
+        .isNotEqualTo(before);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Limit 99 bar.", "Limit <subscript>10</subscript> bar."})
+  void hashCoversAReferencedFootnoteOfAnotherSection(String footnote) throws IOException {
+    Document document =
+        XmlFixture.importDocument(
+            Files.writeString(
+                directory.resolve("book.xml"),
+                """
+                <book xmlns="http://docbook.org/ns/docbook" version="5.0"><title>Manual</title>
+                  <chapter><title>Pumps</title>
+                    <para>See<footnote xml:id="limit"><para>Limit 10 bar.</para></footnote></para></chapter>
+                  <chapter><title>Hull</title><warning><para>Vent<footnoteref linkend="limit"/></para></warning>
+                    <section><title>Plating</title><para>Weld</para></section></chapter>
+                </book>"""));
+    Supplier<List<String>> hashSections =
+        () ->
+            Stream.of("Hull", "Plating")
+                .map(title -> SectionContent.hashLines(readSection(document, title).lines()))
+                .toList();
+    List<String> before = hashSections.get();
+    NodeView holder = XmlFixture.findNode(document, "See" + Mark.OBJECT_CHARACTER);
+    XmlFixture.applyEdit(document, new Operation.Splice(holder.id(), 0, 1, "s", null));
+    assertThat(hashSections.get()).isEqualTo(before);
+
+    Map<String, String> attributes = new HashMap<>(holder.marks().getFirst().attributes());
+    attributes.put(Reserved.OBJECT, "<para>" + footnote + "</para>");
+    XmlFixture.applyEdit(
+        document, new Operation.AddMark(holder.id(), new Mark(3, 4, "footnote", attributes), null));
+
+    assertThat(hashSections.get()).doesNotContainAnyElementsOf(before);
+    assertThat(readSection(document, "Hull").lines())
+        .anyMatch(line -> line.text().matches(".*\\[Footnote: .*Limit (99|10) bar.*"));
+  }
+
+  @Test
+  void hashCoversAReferencedFootnoteNode() throws IOException {
+    Document document =
+        importTopic(
+            """
+            <topic id="t"><title>Pump</title><body><fn id="f"><p>Dry <xref href="#t/f"/></p><p>10 bar</p></fn></body>
+              <topic id="seal"><title>Seal</title><body><p>Test<xref href="#t/f">*</xref></p></body></topic>
+            </topic>""");
+    String before = SectionContent.hashLines(readSection(document, "Seal").lines());
+
+    XmlFixture.applyEdit(
+        document,
+        new Operation.Splice(XmlFixture.findNode(document, "10 bar").id(), 0, 2, "99", null));
 
     assertThat(SectionContent.hashLines(readSection(document, "Seal").lines()))
         .isNotEqualTo(before);

@@ -47,6 +47,42 @@ class ApprovalsApiTest extends ApprovalFixture {
   }
 
   @Test
+  void statusOfAChapterNamesTheApproversOfItsSubsections() throws Exception {
+    approveSection(chapter);
+    setTorque(99);
+    postDecision(peer, enrolPerson(peer, addPerson("Di", "approver")), section, "approved")
+        .getJson();
+
+    String expected = "Approved in parts by Di on [0-9-]+, by Ben on [0-9-]+";
+    assertThat(peer.sendGet("/export?format=html&node=" + chapter).body())
+        .containsPattern("@bottom-left \\{ content: \"" + expected);
+    assertThat(getReview(peer, chapter).get("statusText").asText()).matches(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"withdrawn", "rejected"})
+  void unauthorizedDecisionThatEndsAnApprovalIsNamedInTheStatus(String verdict) throws Exception {
+    approveSection(section);
+    try (PeerFixture second =
+        PeerFixture.startPeer(directory.resolve("second"), peer.getInvitation())) {
+      String token = enrolPerson(second, approverCode);
+      second.waitUntilIdentical(peer);
+      second.setOnline(false);
+      changeApprover("'roles':[]");
+      postDecision(second, token, section, verdict).getJson();
+      second.setOnline(true);
+      second.waitUntilIdentical(peer);
+
+      JsonNode review = getReview(peer, section);
+      assertThat(review.get("status").asText()).isEqualTo("draft");
+      assertThat(review.at("/decisions/0/isInEffect").asBoolean()).isTrue();
+      assertThat(review.at("/decisions/0/isAuthorized").asBoolean(true)).isFalse();
+      assertThat(peer.exportDocument("html"))
+          .containsPattern(verdict + " by Ben on [0-9-]+, whose role, key or scope no longer");
+    }
+  }
+
+  @Test
   void rejectionAnswersTheRequestAndKeepsTheEarlierApproval() throws Exception {
     approveSection(section);
     setTorque(55);

@@ -13,6 +13,8 @@ import keel.core.NodeView;
 import keel.formats.presentation.Link;
 import keel.formats.presentation.Presentation;
 import keel.formats.presentation.PresentedText;
+import keel.formats.presentation.Presenter;
+import keel.formats.presentation.Targets;
 import keel.formats.xml.Whitespace;
 
 /** Builds the line of one node. A change of its output outdates every stored approval. */
@@ -22,14 +24,30 @@ final class LineBuilder {
 
   final List<String> blobs = new ArrayList<>(0);
   private final List<Id> targets = new ArrayList<>(0);
+
+  /** The footnotes that the node refers to, directly or through one of them. */
+  private final List<Targets.Target> footnotes = new ArrayList<>(0);
+
   private final StringBuilder markup = new StringBuilder();
   private final NodeView node;
   private final String text;
   private boolean hasBrokenLink;
 
-  LineBuilder(NodeView node, Presentation presentation, int depth) {
+  LineBuilder(Presenter presenter, NodeView node, Presentation presentation, int depth) {
     this.node = node;
-    text =
+    StringBuilder words = new StringBuilder(appendNode(node, presentation, depth));
+    for (int index = 0; index < footnotes.size(); index++) {
+      words
+          .append(" [Footnote: ")
+          .append(appendFootnote(presenter, footnotes.get(index)))
+          .append(']');
+    }
+    text = words.toString();
+  }
+
+  /** Appends the markup of {@code node}, and returns its printed words. */
+  private String appendNode(NodeView node, Presentation presentation, int depth) {
+    String text =
         Whitespace.normalizeText(
             presentation.heading()
                 + " "
@@ -60,6 +78,35 @@ final class LineBuilder {
     appendGenerated(presentation.generated());
     appendSpans(presentation.title());
     appendSpans(presentation.text());
+    return text;
+  }
+
+  /** Appends the markup of {@code footnote}, and returns its printed words. */
+  private String appendFootnote(Presenter presenter, Targets.Target footnote) {
+    markup.append(" #footnote");
+    StringBuilder words = new StringBuilder();
+    Mark mark = footnote.mark();
+    if (mark != null) {
+      PresentedText presented = presenter.presentMark(footnote.node(), mark);
+      appendAttributes(mark.attributes());
+      appendSpans(presented);
+      words.append(presented.formatAll());
+    } else {
+      presenter
+          .tree
+          .getDocument()
+          .walkSubtree(
+              footnote.node().id(),
+              (stored, depth) -> {
+                NodeView part = presenter.tree.getNode(stored.id());
+                targets.add(part.id());
+                markup.append(' ');
+                words.append(' ').append(appendNode(part, presenter.presentNode(part), depth));
+                words.append(' ').append(presenter.formatReusedNodes(part));
+                return true;
+              });
+    }
+    return Whitespace.normalizeText(words.toString());
   }
 
   SectionContent.Line createLine() {
@@ -101,6 +148,9 @@ final class LineBuilder {
     hasBrokenLink |= link.isBroken();
     if (link.node() != null) {
       targets.add(link.node());
+    }
+    if (link.footnote() != null && !footnotes.contains(link.footnote())) {
+      footnotes.add(link.footnote());
     }
     appendValue(
         "#link",

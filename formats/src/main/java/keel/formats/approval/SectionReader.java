@@ -125,7 +125,8 @@ public final class SectionReader {
                 Presentation presentation = presenter.presentNode(node);
                 if (Stream.concat(
                         Stream.ofNullable(presentation.reusedNode()),
-                        new LineBuilder(node, presentation, 0).createLine().targets().stream())
+                        new LineBuilder(presenter, node, presentation, 0)
+                            .createLine().targets().stream())
                     .anyMatch(isInSubtree)) {
                   referrers.add(node.id());
                 }
@@ -192,7 +193,7 @@ public final class SectionReader {
         return;
       }
       Presentation presentation = next.presenter.presentNode(node);
-      LineBuilder builder = new LineBuilder(node, presentation, next.depth);
+      LineBuilder builder = new LineBuilder(next.presenter, node, presentation, next.depth);
       Line line = builder.createLine();
       lines.add(line);
       boolean isPrinted = next.reuseDepth > 0 || tree.getOrigin(node).isPrinted();

@@ -11,11 +11,20 @@ import org.jspecify.annotations.Nullable;
  * @param node the target in the manual, which may be deleted
  * @param url the target on the web
  * @param isBroken whether the target is not in the visible manual or on the web
+ * @param footnote the target if it is a footnote, whose text is part of what the reference states
  */
-public record Link(@Nullable Id node, @Nullable String url, boolean isBroken) {
-  static final Link BROKEN = new Link(null, null, true);
+public record Link(
+    @Nullable Id node, @Nullable String url, boolean isBroken, Targets.@Nullable Target footnote) {
+  static final Link BROKEN = new Link(null, null, true, null);
 
   public static Link toNode(NodeView node) {
-    return new Link(node.id(), null, node.state() == NodeState.DELETED);
+    return new Link(node.id(), null, node.state() == NodeState.DELETED, null);
+  }
+
+  static Link toTarget(Targets.Target target) {
+    NodeView node = target.node();
+    boolean isFootnote =
+        Profile.FOOTNOTES.contains(target.mark() != null ? target.mark().type() : node.type());
+    return new Link(node.id(), null, node.state() == NodeState.DELETED, isFootnote ? target : null);
   }
 }

@@ -292,7 +292,7 @@ public final class ReferencePresenter {
     String url = targets.findWebUrl(element);
     if (url != null) {
       return createWords(
-          element.isEmpty() && keyText.isEmpty() ? url : keyText, new Link(null, url, false));
+          element.isEmpty() && keyText.isEmpty() ? url : keyText, new Link(null, url, false, null));
     }
     boolean isLink = Profile.LINKS.contains(type);
     boolean isBranch = element.attributes().containsKey("nextActionRefId");
@@ -307,7 +307,7 @@ public final class ReferencePresenter {
     Targets.Target target = targets.findTarget(element);
     Link link =
         target != null
-            ? Link.toNode(target.node())
+            ? Link.toTarget(target)
             : findOtherFile(element) != null ? null : Link.BROKEN;
     if (ModuleCodes.isReference(type)) {
       // The code itself is shown, so a repository that was not imported hides nothing.

@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 public final class Approvals {
   private static final String REQUEST = "request";
 
+  /** A sheet's footer has limited width, so further signatures are only counted. */
+  private static final int MAX_LISTED_SIGNATURE_COUNT = 3;
+
   /** The lower-case name is the name in the HTTP interface. */
   public enum Status {
     DRAFT,
@@ -87,44 +90,93 @@ public final class Approvals {
   /** A section is approved only if all its subsections are. */
   public Status getStatus(Id section) {
     Status own = getOwnStatus(section).status;
-    for (Deque<Id> pending = new ArrayDeque<>(subsections.getOrDefault(section, List.of()));
-        !pending.isEmpty(); ) {
+    return own == Status.APPROVED && listSubtreeApprovals(section) == null ? Status.CHANGED : own;
+  }
+
+  /** Returns the approvals of {@code section} and its subsections, or null if one lacks it. */
+  private @Nullable List<Decision> listSubtreeApprovals(Id section) {
+    List<Decision> approvals = new ArrayList<>();
+    for (Deque<Id> pending = new ArrayDeque<>(List.of(section)); !pending.isEmpty(); ) {
       Id next = pending.pop();
-      if (getOwnStatus(next).status != Status.APPROVED) {
-        return Status.CHANGED;
+      OwnStatus own = getOwnStatus(next);
+      if (own.status != Status.APPROVED) {
+        return null;
       }
+      approvals.add(Objects.requireNonNull(own.approval));
       subsections.getOrDefault(next, List.of()).reversed().forEach(pending::push);
     }
-    return own;
+    return approvals;
   }
 
   public OwnStatus getOwnStatus(Id section) {
     return ownStatuses.computeIfAbsent(section, this::computeOwnStatus);
   }
 
-  /** Returns the line of a printed sheet. */
+  /**
+   * Returns the line of a printed sheet. It covers the subsections, so it names their approvers.
+   */
   public String formatStatus(Id section) {
-    Decision approval = getOwnStatus(section).approval;
-    if (approval == null) {
-      return "Draft: not approved";
+    OwnStatus own = getOwnStatus(section);
+    if (own.approval == null) {
+      return "Draft: " + Objects.requireNonNullElse(findDraftCause(section), "not approved");
+    } else if (own.status == Status.UNCHECKED) {
+      return "Approval not yet checked";
     }
-    String origin =
-        " by "
-            + people.getIssuerName(approval.statement())
-            + " on "
-            + LocalDate.ofInstant(
-                Instant.ofEpochMilli(approval.statement().timeMillis()), ZoneOffset.UTC)
-            + (approval.leaf().isSelfApproval() ? " (self-approval)" : "");
-    return switch (getStatus(section)) {
-      case APPROVED -> "Approved" + origin;
-      case UNCHECKED -> "Approval not yet checked";
-      case DRAFT, CHANGED -> "CHANGED SINCE APPROVAL" + origin;
-    };
+    List<Decision> approvals = listSubtreeApprovals(section);
+    if (approvals == null) {
+      return "CHANGED SINCE APPROVAL " + formatSignature(own.approval);
+    }
+    List<String> signatures =
+        approvals.stream()
+            .sorted(Comparator.comparingLong(each -> -each.statement().timeMillis()))
+            .map(this::formatSignature)
+            .distinct()
+            .toList();
+    int listedCount = Math.min(signatures.size(), MAX_LISTED_SIGNATURE_COUNT);
+    return (signatures.size() == 1 ? "Approved " : "Approved in parts ")
+        + String.join(", ", signatures.subList(0, listedCount))
+        + (listedCount < signatures.size()
+            ? ", and " + (signatures.size() - listedCount) + " more"
+            : "");
+  }
+
+  /**
+   * Describes the latest unauthorized decision about the draft {@code section}, or returns null.
+   */
+  public @Nullable String findDraftCause(Id section) {
+    for (Decision decision : readReview(section).decisions.reversed()) {
+      if (!isAuthorized(decision)) {
+        String action =
+            switch (decision.leaf().verdict()) {
+              case APPROVED -> "signed ";
+              case REJECTED -> "rejected ";
+              case WITHDRAWN -> "approval withdrawn ";
+            };
+        return action
+            + formatSignature(decision)
+            + ", whose role, key or scope no longer covers it; it needs a new approval";
+      }
+    }
+    return null;
+  }
+
+  private String formatSignature(Decision decision) {
+    return "by "
+        + people.getIssuerName(decision.statement())
+        + " on "
+        + LocalDate.ofInstant(
+            Instant.ofEpochMilli(decision.statement().timeMillis()), ZoneOffset.UTC)
+        + (decision.leaf().isSelfApproval() ? " (self-approval)" : "");
   }
 
   /** Returns whether {@code decision} is valid, and its section is within its signer's scope. */
-  public boolean isInEffect(Decision decision) {
+  public boolean isAuthorized(Decision decision) {
     return people.isValidAt(decision.statement(), listPathIds(decision.leaf().section()));
+  }
+
+  /** A rejection or withdrawal may report a wrong value, so it applies even if unauthorized. */
+  public boolean isInEffect(Decision decision) {
+    return decision.leaf().verdict() != Decision.Verdict.APPROVED || isAuthorized(decision);
   }
 
   public List<Id> listPathIds(Id section) {

@@ -84,6 +84,7 @@ record ApprovalResource(ApiContext context, PresentationQueries queries) impleme
 
   static void writeStatus(JsonGenerator json, Approvals approvals, Id section) throws IOException {
     json.writeStringField("status", Json.getPublicName(approvals.getStatus(section)));
+    json.writeStringField("statusText", approvals.formatStatus(section));
     Decision approval = approvals.getOwnStatus(section).approval();
     if (approval != null) {
       json.writeFieldName("approval");
@@ -108,6 +109,7 @@ record ApprovalResource(ApiContext context, PresentationQueries queries) impleme
     json.writeNumberField("timeMillis", decision.statement().timeMillis());
     json.writeStringField("reason", decision.leaf().reason());
     json.writeBooleanField("isSelfApproval", decision.leaf().isSelfApproval());
+    json.writeBooleanField("isAuthorized", approvals.isAuthorized(decision));
     json.writeBooleanField("isInEffect", approvals.isInEffect(decision));
     json.writeEndObject();
   }

@@ -57,7 +57,12 @@ public final class ReleaseCheck {
                   });
           Approvals.Status status = approvals.getOwnStatus(section).status();
           if (needsApprovals && status != Approvals.Status.APPROVED) {
-            addFinding("unapproved_section", section, Json.getPublicName(status));
+            String cause =
+                status == Approvals.Status.DRAFT ? approvals.findDraftCause(section) : null;
+            addFinding(
+                "unapproved_section",
+                section,
+                Json.getPublicName(status) + (cause == null ? "" : ": " + cause));
           }
           return true;
         });
