@@ -10,6 +10,7 @@ import { KEY_COMMANDS } from "../../src/page/commands/key-commands";
 import { insertHeading } from "../../src/page/commands/section-commands";
 import type { Position } from "../../src/page/model/anchors";
 import { listEntryFiles } from "../page/source-words";
+import { readArchive } from "../support/archive";
 import { expect, test } from "../support/fixtures";
 import type { TestPeer } from "../support/peer";
 import { listSeeds, Random } from "../support/random";
@@ -99,25 +100,12 @@ class RandomAuthor extends Random {
   }
 }
 
-/** Reads a ZIP archive whose entries are not compressed. */
-function readArchive(archive: Buffer): Map<string, string> {
-  const files = new Map<string, string>();
-  for (let offset = 0; archive.toString("latin1", offset, offset + 4) === "PK\x03\x04";) {
-    const nameEnd = offset + 30 + archive.readUInt16LE(offset + 26);
-    const start = nameEnd + archive.readUInt16LE(offset + 28);
-    const end = start + archive.readUInt32LE(offset + 18);
-    files.set(archive.toString("utf8", offset + 30, nameEnd), archive.toString("utf8", start, end));
-    offset = end;
-  }
-  return files;
-}
-
 /** Writes the DITA files of the export to `directory`, and returns them with xmllint's errors. */
 async function validateExport(peer: TestPeer, directory: string) {
   const response = await peer.api.sendRequest("GET", "/export", { query: { format: "zip" } });
-  const files = [...readArchive(Buffer.from(await response.arrayBuffer()))].filter(([path]) =>
-    /\.(dita|ditamap|xml)$/.test(path),
-  );
+  const files = [...readArchive(Buffer.from(await response.arrayBuffer()))]
+    .filter(([path]) => /\.(dita|ditamap|xml)$/.test(path))
+    .map(([path, content]) => [path, content.toString()] as const);
   for (const [path, xml] of files) {
     mkdirSync(dirname(join(directory, path)), { recursive: true });
     writeFileSync(join(directory, path), xml);

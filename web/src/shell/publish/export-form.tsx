@@ -5,7 +5,12 @@ import { QueryStatus } from "../widgets/parts";
 import { saveFile } from "../widgets/save-file";
 import { describeError, formatTitle } from "../state/wording";
 import type { Workspace } from "../state/workspace";
-import { createExportQuery, printDocument, TOO_LONG_MESSAGE } from "../state/printing";
+import {
+  createExportQuery,
+  isRenderedFormat,
+  printDocument,
+  TOO_LONG_MESSAGE,
+} from "../state/printing";
 import { BaselineSelect, formatState, StateSelect, useReleases } from "./states";
 import { useSection } from "./use-request";
 import type { StateView } from "../state/viewer-route";
@@ -20,6 +25,7 @@ function listOutputs(isMultiFile: boolean, isSection: boolean): [value: string, 
   return [
     ["print", "Printer or PDF"],
     ["html", "Web page (HTML)"],
+    ["site", "Web site with search, for a tablet (zip)"],
     ...singleFile,
     ["zip", "XML files with pictures (zip)"],
     ...exact,
@@ -63,7 +69,8 @@ export function ExportForm(props: { workspace: Workspace; view: StateView; onDon
       signal: controller.signal,
     });
     if (output !== "print") {
-      const name = `${formatTitle(node)} - ${formatState(view.state, releases)}.${format}`;
+      const extension = format === "site" ? "site.zip" : format;
+      const name = `${formatTitle(node)} - ${formatState(view.state, releases)}.${extension}`;
       saveFile(await response.blob(), name);
     } else if (!(await printDocument(await response.text()))) {
       return setProgress({ error: TOO_LONG_MESSAGE });
@@ -117,7 +124,7 @@ export function ExportForm(props: { workspace: Workspace; view: StateView; onDon
             ))}
           </select>
         </label>
-        {format === "html" && releases.length > 0 && (
+        {isRenderedFormat(format) && releases.length > 0 && (
           <BaselineSelect
             label="Change bars since"
             releases={releases}

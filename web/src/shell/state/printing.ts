@@ -23,14 +23,18 @@ export function showDocument(host: HTMLElement, html: string): CSSStyleSheet {
   return sheet;
 }
 
-/** Only HTML has change bars, and a visible placeholder for a picture that has not arrived. */
+/** Such a format has change bars, and a visible placeholder for a picture that has not arrived. */
+export function isRenderedFormat(format: string): boolean {
+  return ["html", "site"].includes(format);
+}
+
 export function createExportQuery({ state, baseline, node }: StateView, format: string) {
-  const isHtml = format === "html";
+  const isRendered = isRenderedFormat(format);
   return {
-    ...createStateQuery(state, isHtml ? baseline : null),
+    ...createStateQuery(state, isRendered ? baseline : null),
     format,
     node,
-    allowMissing: isHtml,
+    allowMissing: isRendered,
   };
 }
 

@@ -8,7 +8,9 @@ public enum ExportFormat {
   /** One printable page. */
   HTML("text/html; charset=utf-8"),
   /** As {@link #XML}, with each DITA map and topic in a file of its own. */
-  ZIP("application/zip");
+  ZIP("application/zip"),
+  /** A static web site with an outline and a search index. */
+  SITE("application/zip");
 
   private final String mediaType;
 
@@ -18,5 +20,10 @@ public enum ExportFormat {
 
   public String getMediaType() {
     return mediaType;
+  }
+
+  /** Returns whether the format is for readers, and so has change bars and approval statuses. */
+  public boolean isRendered() {
+    return this == HTML || this == SITE;
   }
 }

@@ -15,9 +15,10 @@ import org.jspecify.annotations.Nullable;
  * What to export.
  *
  * @param node the root of the subtree; null for the whole manual
- * @param caption names the release or date in XML and HTML; may be empty
- * @param changeBars only HTML has them
- * @param statusFormatter words the approval status of a section, or returns ""; only HTML uses it
+ * @param caption names the release or date in every format but JSON Lines; may be empty
+ * @param changeBars only a rendered format has them
+ * @param statusFormatter words the approval status of a section, or returns ""; only a rendered
+ *     format uses it
  * @param sideReader completes the sides of a conflict; only JSON Lines uses it
  */
 public record ExportRequest(

@@ -28,6 +28,7 @@ import keel.formats.jsonl.ExportScope;
 import keel.formats.jsonl.JsonLinesExporter;
 import keel.formats.jsonl.JsonLinesImporter;
 import keel.formats.picture.BlobSource;
+import keel.formats.site.SiteExporter;
 import keel.formats.word.WordImporter;
 
 /** The entry points of import and export, and the only dispatch on the format. */
@@ -123,6 +124,14 @@ public final class Formats {
                   request.statusFormatter(),
                   output)
               .writePage(blobs);
+      case SITE ->
+          new SiteExporter(
+                  createIndex(document, root, request, blobs),
+                  request.changeBars(),
+                  request.statusFormatter(),
+                  blobs,
+                  output)
+              .writeSite();
     }
     output.flush();
   }

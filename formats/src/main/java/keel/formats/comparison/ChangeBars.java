@@ -91,6 +91,11 @@ public final class ChangeBars {
     return classes.getOrDefault(node, "");
   }
 
+  /** Returns whether {@code node} is new at its position, with its subtree. */
+  public boolean isAdded(Id node) {
+    return ADDED.equals(classes.get(node));
+  }
+
   /** Returns what {@code parent} has lost before {@code child} or at its end, or null. */
   public @Nullable String findNotice(Id parent, @Nullable Id child) {
     return notices.isEmpty() ? null : notices.get(new Comparison.Gap(parent, child));

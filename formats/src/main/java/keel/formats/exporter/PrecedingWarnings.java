@@ -18,6 +18,7 @@ import keel.formats.presentation.ManualTree;
 import keel.formats.presentation.Presentation;
 import keel.formats.presentation.Presenter;
 import keel.formats.presentation.Role;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the warnings outside a subtree that apply to it. */
 public final class PrecedingWarnings {
@@ -30,12 +31,12 @@ public final class PrecedingWarnings {
   private record PendingNode(Id id, Presenter presenter, List<String> conditions) {}
 
   /** {@code alternatives} has the conditions around each occurrence of the warning. */
-  record Warning(Presenter presenter, Set<List<String>> alternatives) {
+  public record Warning(Presenter presenter, Set<List<String>> alternatives) {
     /**
      * Returns the notice that states the conditions, or none if an occurrence has none. It quotes
      * the warning {@code id}, because a reference would repeat a notice inside that.
      */
-    List<Presentation.Notice> listConditionNotices(Id id) {
+    public List<Presentation.Notice> listConditionNotices(Id id) {
       if (alternatives.contains(List.of())) {
         return List.of();
       }
@@ -68,14 +69,23 @@ public final class PrecedingWarnings {
    * lose them. Each has the presenter for its key scope.
    */
   static Map<Id, Warning> listWarnings(Presenter presenter, NodeView root) {
+    return listWarnings(
+        presenter,
+        root,
+        presenter.findRole(root) == Role.SECTION ? presenter.tree.findSection(root).id() : null);
+  }
+
+  /**
+   * As {@link #listWarnings(Presenter, NodeView)}, for the warnings before {@code root} in its
+   * ancestor {@code scope}, or in the whole manual if {@code scope} is null.
+   */
+  public static Map<Id, Warning> listWarnings(
+      Presenter presenter, NodeView root, @Nullable Id scope) {
     ManualTree tree = presenter.tree;
     PrecedingWarnings finder = new PrecedingWarnings(presenter);
     List<NodeView> path = tree.listPath(root);
     path.forEach(node -> finder.ancestors.add(node.id()));
-    int firstDepth =
-        presenter.findRole(root) == Role.SECTION
-            ? path.indexOf(tree.findSection(path.getLast()))
-            : 0;
+    int firstDepth = scope == null ? 0 : path.stream().map(NodeView::id).toList().indexOf(scope);
     for (int depth = firstDepth; depth < path.size() - 1; depth++) {
       finder.addNotices(path.get(depth), List.of());
       List<Id> siblings = tree.getChildren(path.get(depth));

@@ -3,7 +3,6 @@ package keel.formats.exporter;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.time.LocalDateTime;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -12,9 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
-import java.util.zip.CRC32;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipOutputStream;
 import keel.core.NodeView;
 import keel.formats.dita.DitaRepair;
 import keel.formats.docbook.StructureRepair;
@@ -27,6 +23,7 @@ import keel.formats.xml.XmlHandler;
 import keel.formats.xml.XmlNode;
 import keel.formats.xml.XmlSyntax;
 import keel.formats.xml.XmlWriter;
+import keel.formats.xml.ZipWriter;
 
 /**
  * Writes a subtree as one XML document in UTF-8, or as a ZIP archive of its DITA or S1000D files.
@@ -52,9 +49,6 @@ public final class XmlExporter {
   /** The repair follows DocBook 4.5, which also accepts the documents of these versions. */
   private static final Pattern OLDER_DOCBOOK_ID =
       Pattern.compile("PUBLIC \"-//OASIS//DTD DocBook XML V4\\.[0-4]");
-
-  /** Fixed, and entries are not compressed, so that an archive depends on the edits alone. */
-  private static final LocalDateTime ENTRY_TIME = LocalDateTime.of(2000, 1, 1, 0, 0);
 
   private final ManualIndex index;
   private final Vocabulary vocabulary;
@@ -85,18 +79,18 @@ public final class XmlExporter {
   public static void writeArchive(ManualIndex index, BlobSource blobs, OutputStream output)
       throws IOException {
     XmlExporter exporter = new XmlExporter(index, blobs, true);
-    ZipOutputStream archive = new ZipOutputStream(output);
+    ZipWriter archive = new ZipWriter(output);
     exporter.writeFiles(archive);
     for (Map.Entry<String, String> file : exporter.pictures.getFiles().entrySet()) {
       byte[] content = blobs.readContent(file.getValue());
       if (content != null) {
-        writeEntry(archive, file.getKey(), content);
+        archive.writeEntry(file.getKey(), content);
       }
     }
-    archive.finish();
+    archive.finishArchive();
   }
 
-  private void writeFiles(ZipOutputStream archive) throws IOException {
+  private void writeFiles(ZipWriter archive) throws IOException {
     Set<String> paths = new HashSet<>();
     pendingFiles.add(createRoot());
     while (!pendingFiles.isEmpty()) {
@@ -107,21 +101,8 @@ public final class XmlExporter {
       }
       ByteArrayOutputStream content = new ByteArrayOutputStream();
       writeFile(root, path, content);
-      writeEntry(archive, path, content.toByteArray());
+      archive.writeEntry(path, content.toByteArray());
     }
-  }
-
-  private static void writeEntry(ZipOutputStream archive, String path, byte[] content)
-      throws IOException {
-    CRC32 checksum = new CRC32();
-    checksum.update(content);
-    ZipEntry entry = new ZipEntry(path);
-    entry.setMethod(ZipEntry.STORED);
-    entry.setSize(content.length);
-    entry.setCrc(checksum.getValue());
-    entry.setTimeLocal(ENTRY_TIME);
-    archive.putNextEntry(entry);
-    archive.write(content);
   }
 
   private XmlNode createRoot() {

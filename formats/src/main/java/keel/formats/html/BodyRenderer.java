@@ -40,6 +40,12 @@ public final class BodyRenderer {
       return null;
     }
 
+    /** Returns the URL of the element for {@code node}, or null if the export has none. */
+    default @Nullable String findHref(NodeView node) {
+      String anchor = findAnchor(node);
+      return anchor == null ? null : "#" + anchor;
+    }
+
     /**
      * Returns the notice for the deleted children of {@code parent} before {@code child}, or at its
      * end.
@@ -107,18 +113,25 @@ public final class BodyRenderer {
     this.tree = presenter.tree;
     this.page = page;
     this.output = output;
-    texts = new TextRenderer(output, id -> page.findAnchor(presenter.tree.getNode(id)));
+    texts = new TextRenderer(output, id -> page.findHref(presenter.tree.getNode(id)));
     remainingReusedCount = maxReusedCount;
   }
 
-  void renderSubtree(Id root) throws IOException {
+  public void renderSubtree(Id root) throws IOException {
     runTasks(
         List.of(
             () -> renderNode(tree.getNode(root), new Context("", 1, 0, Table.NONE, presenter))));
   }
 
+  /** Renders the conditions of nodes that are not on the page. */
+  public void renderNotices(List<Presentation.Notice> notices) throws IOException {
+    for (Presentation.Notice notice : notices) {
+      texts.writeElement("p", "note", notice.text());
+    }
+  }
+
   /** Renders a node from outside the page's subtree. */
-  void renderExcerpt(Id node, Presenter excerptPresenter) throws IOException {
+  public void renderExcerpt(Id node, Presenter excerptPresenter) throws IOException {
     runTasks(
         List.of(
             () ->
@@ -190,7 +203,7 @@ public final class BodyRenderer {
     if (context.reuseDepth == 0 && page.isOnlyLinked(node)) {
       openElement("div", "class", ("subsection " + change).strip());
       openElement("p");
-      openElement("a", "href", "#" + page.findAnchor(node));
+      openElement("a", "href", Objects.requireNonNullElse(page.findHref(node), ""));
       String title = presenter.formatTitle(node);
       texts.writeText(
           (presentation.number() + " " + (title.isEmpty() ? "Untitled section" : title)).strip());

@@ -14,7 +14,7 @@ import keel.formats.xml.XmlSyntax;
 import keel.formats.xml.XmlWriter;
 
 /** Serializes events as HTML. All text and attribute values are escaped. */
-final class HtmlWriter implements XmlHandler {
+public class HtmlWriter implements XmlHandler {
   private static final Set<String> INLINE_TAGS =
       Resources.parseNames("a b code i s span sub sup u");
 
@@ -23,14 +23,14 @@ final class HtmlWriter implements XmlHandler {
   private final BlobSource blobs;
   private final Deque<String> openTags = new ArrayDeque<>();
 
-  HtmlWriter(TextOutput output, BlobSource blobs) {
+  public HtmlWriter(TextOutput output, BlobSource blobs) {
     this.blobs = blobs;
     this.output = output;
     this.buffer = output.buffer;
   }
 
   @Override
-  public void startElement(XmlNode element) {
+  public void startElement(XmlNode element) throws IOException {
     String hash = element.attributes.get(TextRenderer.BLOB_ATTRIBUTE);
     if (hash != null) {
       embedPicture(element, hash);
@@ -41,14 +41,19 @@ final class HtmlWriter implements XmlHandler {
     openTags.push(element.name);
   }
 
-  private void embedPicture(XmlNode image, String hash) {
+  private void embedPicture(XmlNode image, String hash) throws IOException {
     byte[] content = blobs.readContent(hash);
     if (content == null) {
       image.setAttribute("class", "alert");
       image.setAttribute("alt", "[MISSING PICTURE: it had not reached this computer.]");
     } else {
-      image.setAttribute("src", PictureFiles.formatDataUri(content));
+      image.setAttribute("src", resolvePictureUri(hash, content));
     }
+  }
+
+  /** Returns the {@code src} of the picture with {@code hash} and {@code content}. */
+  protected String resolvePictureUri(String hash, byte[] content) throws IOException {
+    return PictureFiles.formatDataUri(content);
   }
 
   @Override

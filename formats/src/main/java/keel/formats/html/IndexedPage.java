@@ -9,18 +9,15 @@ import keel.core.Id;
 import keel.core.NodeView;
 import keel.formats.comparison.ChangeBars;
 import keel.formats.exporter.ManualIndex;
-import keel.formats.picture.BlobSource;
 import keel.formats.presentation.ManualTree;
-import keel.formats.presentation.Presentation;
 import keel.formats.presentation.Presenter;
 import keel.formats.xml.Reserved;
 import keel.formats.xml.Resources;
-import keel.formats.xml.TextOutput;
-import keel.formats.xml.XmlSyntax;
+import keel.formats.xml.XmlHandler;
 import org.jspecify.annotations.Nullable;
 
 /** The anchors, notices and change bars of a page that shows an indexed subtree. */
-class IndexedPage implements BodyRenderer.Page {
+public class IndexedPage implements BodyRenderer.Page {
 
   private final ManualIndex index;
   private final ChangeBars changeBars;
@@ -29,7 +26,8 @@ class IndexedPage implements BodyRenderer.Page {
   private final ManualTree tree;
   private final NodeView root;
 
-  IndexedPage(ManualIndex index, ChangeBars changeBars, Function<Id, String> statusFormatter) {
+  public IndexedPage(
+      ManualIndex index, ChangeBars changeBars, Function<Id, String> statusFormatter) {
     this.statusFormatter = statusFormatter;
     this.index = index;
     this.changeBars = changeBars;
@@ -38,26 +36,21 @@ class IndexedPage implements BodyRenderer.Page {
     root = index.ancestors.getFirst();
   }
 
-  static String readStyleSheet() {
+  public static String readStyleSheet() {
     return Resources.readText(IndexedPage.class, "manual.css").replace("\r", "");
   }
 
-  final void renderBody(TextOutput output, BlobSource blobs) throws IOException {
-    BodyRenderer renderer =
-        new BodyRenderer(presenter, this, new HtmlWriter(output, blobs), index.getMaxReusedCount());
-    appendNotices(presenter.listInheritedNotices(root), output);
+  /**
+   * Sends the indexed subtree to {@code output}, after the notices and warnings that apply to it.
+   */
+  public final void renderBody(XmlHandler output) throws IOException {
+    BodyRenderer renderer = new BodyRenderer(presenter, this, output, index.getMaxReusedCount());
+    renderer.renderNotices(presenter.listInheritedNotices(root));
     for (Map.Entry<Id, Presenter> warning : index.precedingWarnings.entrySet()) {
       renderer.renderExcerpt(warning.getKey(), warning.getValue());
-      appendNotices(index.getWarningNotices(warning.getKey()), output);
+      renderer.renderNotices(index.getWarningNotices(warning.getKey()));
     }
     renderer.renderSubtree(root.id());
-  }
-
-  private static void appendNotices(List<Presentation.Notice> notices, TextOutput output) {
-    for (Presentation.Notice notice : notices) {
-      XmlSyntax.appendEscaped(output.buffer.append("<p class=\"note\">"), notice.text(), true);
-      output.buffer.append("</p>\n");
-    }
   }
 
   @Override

@@ -63,7 +63,7 @@ public final class SectionRenderer {
     TextOutput output = new TextOutput(bytes);
     output.buffer.append(
         "<style>\n" + IndexedPage.readStyleSheet() + "</style>\n<body class=\"single-section\">\n");
-    page.renderBody(output, blobs);
+    page.renderBody(new HtmlWriter(output, blobs));
     output.buffer.append("</body>\n");
     output.writeBuffer();
     return bytes.toString(StandardCharsets.UTF_8);

@@ -46,12 +46,12 @@ final class TextRenderer {
           "s");
 
   private final XmlHandler output;
-  private final Function<Id, @Nullable String> anchorFinder;
+  private final Function<Id, @Nullable String> hrefFinder;
 
-  /** {@code anchorFinder} returns null for a node that is not on the page. */
-  TextRenderer(XmlHandler output, Function<Id, @Nullable String> anchorFinder) {
+  /** {@code hrefFinder} returns null for a node that is not on the page. */
+  TextRenderer(XmlHandler output, Function<Id, @Nullable String> hrefFinder) {
     this.output = output;
-    this.anchorFinder = anchorFinder;
+    this.hrefFinder = hrefFinder;
   }
 
   /** Writes the text with the generated words, less those that follow the children. */
@@ -158,8 +158,8 @@ final class TextRenderer {
     } else if (link.url() != null) {
       return createElement("a", "href", link.url());
     }
-    String anchor = anchorFinder.apply(Objects.requireNonNull(link.node()));
-    return anchor == null ? null : createElement("a", "href", "#" + anchor);
+    String href = hrefFinder.apply(Objects.requireNonNull(link.node()));
+    return href == null ? null : createElement("a", "href", href);
   }
 
   /** Returns null unless the picture is stored. A path could name any file of the reader. */

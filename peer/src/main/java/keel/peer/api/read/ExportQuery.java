@@ -33,8 +33,8 @@ public record ExportQuery(
   public record Export(DocumentSnapshot snapshot, ExportRequest request) {}
 
   public ExportQuery {
-    if (baseline != null && format != ExportFormat.HTML) {
-      throw HttpException.createBadRequest("change bars need the format html");
+    if (baseline != null && !format.isRendered()) {
+      throw HttpException.createBadRequest("change bars need the format html or site");
     }
   }
 
@@ -62,7 +62,7 @@ public record ExportQuery(
             root,
             selected.caption(),
             changeBars,
-            format == ExportFormat.HTML ? reader.createStatusFormatter(selected, history) : _ -> "",
+            format.isRendered() ? reader.createStatusFormatter(selected, history) : _ -> "",
             UnaryOperator.identity()));
   }
 }
