@@ -16,6 +16,7 @@ import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.Node;
 import keel.core.state.NodeSource;
+import keel.core.state.PartKeys;
 import keel.core.tree.AnchorPair;
 import keel.core.tree.Placements;
 import keel.core.tree.TextAnchor;
@@ -33,7 +34,7 @@ public final class OrderDetector {
     for (NodeText.Segment segment : text.segments()) {
       for (Entry.SeenOrder order : listEntries(segment.member())) {
         for (AnchorPair pair : listReversedPairs(nodes, order)) {
-          if (hasConcurrentEntry(nodes, pair, order)
+          if (hasConcurrentEntry(pair, order)
               && hasContent(nodes, pair.firstHost())
               && hasContent(nodes, pair.secondHost())
               && !hasPositionConflict(nodes, pair)) {
@@ -103,9 +104,13 @@ public final class OrderDetector {
    */
   public static LongList listMoveIds(NodeSource nodes, Node node) {
     LongList ids = listPositionIds(node);
-    Node holder = findPlacementHolder(nodes, node);
-    if (holder.id != node.id) { // The entries of the holder say what its move was.
+    Node holder =
+        node.placement.kind() == EntryKind.TARGET
+            ? UnseenCrossings.findTargetHolder(nodes, node)
+            : node;
+    if (hasInheritedRestore(node)) {
       ids.rem(node.placement.id());
+    } else if (holder.id != node.id) { // The entries of the holder say what its move was.
       ids.removeAll(listPositionIds(holder));
       ids.addAll(listMoveIds(nodes, holder));
     }
@@ -132,32 +137,31 @@ public final class OrderDetector {
   }
 
   /**
-   * Returns the member from which {@code node} has inherited its target, if that member is still at
-   * the target's position, or else {@code node}. Concurrent restores write equal positions.
+   * Returns whether {@code node} has inherited a target that left an earlier part at its derived
+   * key, as a restore does. That part may have been moved or deleted since, so only keys are read.
    */
-  private static Node findPlacementHolder(NodeSource nodes, Node node) {
-    if (node.placement.kind() != EntryKind.TARGET) {
-      return node;
+  private static boolean hasInheritedRestore(Node node) {
+    Entry.Placement target = node.placement;
+    if (target.kind() != EntryKind.TARGET || node.findEntry(target.id()) >= 0) {
+      return false;
     }
-    Node holder = UnseenCrossings.findTargetHolder(nodes, node);
-    return Placements.streamPlacements(holder)
-            .anyMatch(
-                target ->
-                    target.id() == node.placement.id() && target.hasSamePosition(holder.placement))
-        ? holder
-        : node;
+    int[] holderKey = PartKeys.getBase(target.key());
+    return PartKeys.isPartKey(holderKey)
+        && Placements.hasPosition(
+            node,
+            target.withKey(
+                PartKeys.createPartKey(
+                    PartKeys.getBase(holderKey), node.getSplitKind(), node.getBoundaryKey())));
   }
 
-  /**
-   * Returns whether an edit that is concurrent with {@code order} has positioned a carrier, either
-   * directly or through a target that the carrier has inherited.
-   */
-  private static boolean hasConcurrentEntry(
-      NodeSource nodes, AnchorPair pair, Entry.SeenOrder order) {
+  /** Returns whether an edit that is concurrent with {@code order} has positioned a carrier. */
+  private static boolean hasConcurrentEntry(AnchorPair pair, Entry.SeenOrder order) {
     return pair.exclusiveCarriers().stream()
-        .flatMap(carrier -> Stream.of(carrier, findPlacementHolder(nodes, carrier)))
-        .flatMap(carrier -> listEntries(carrier).stream())
-        .anyMatch(other -> !order.covers(other.id()) && !other.covers(order.id()));
+        .anyMatch(
+            carrier ->
+                (hasInheritedRestore(carrier) && !order.covers(carrier.placement.id()))
+                    || listEntries(carrier).stream()
+                        .anyMatch(other -> !order.covers(other.id()) && !other.covers(order.id())));
   }
 
   /** Such a conflict, open or dismissed, takes precedence, as it names the cause. */

@@ -65,8 +65,7 @@ public final class UnseenCrossings {
     if (crossings.isEmpty() || part.placement.kind() != EntryKind.TARGET) {
       return;
     }
-    Node source = findTargetHolder(nodes, part);
-    Node holder = source.placement.id() == part.placement.id() ? source : part;
+    Node holder = findTargetHolder(nodes, part);
     for (List<Entry.Crossing> group : Regroupings.groupByNode(crossings)) {
       if (group.stream()
           .allMatch(
@@ -90,7 +89,7 @@ public final class UnseenCrossings {
         return node;
       }
     }
-    return holder;
+    return holder.placement.id() == node.placement.id() ? holder : node;
   }
 
   /** Returns whether {@code crossing} splits off only text that {@code split} has split off. */

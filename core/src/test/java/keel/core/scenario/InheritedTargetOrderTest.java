@@ -3,46 +3,75 @@ package keel.core.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** See journal/intention-runs-tree.md. */
+/**
+ * Q inherits the target of the restore of P, whose author has seen neither Q nor n, and so passes
+ * n. See journal/intention-runs-tree.md.
+ */
 class InheritedTargetOrderTest {
-  /** Q inherits the target of the restore of P, whose author has seen neither Q nor n. */
-  @ParameterizedTest
-  @CsvSource({"false, false", "true, false", "false, true", "true, true"})
-  void partThatPassesAnInsertThroughAnInheritedTargetIsListed(
-      boolean hasUndoneRestore, boolean hasSecondRestore) {
-    List<Peer> peers = Scenario.createPeers("R(S(a'a ' b'b '))", 3);
-    Peer restorer = peers.get(0);
-    Peer deleter = peers.get(1);
-    Peer inserter = peers.get(2);
+  private final List<Peer> peers = Scenario.createPeers("R(S(a'a ' b'b '))", 3);
+  private final Peer restorer = peers.get(0);
+  private final Peer deleter = peers.get(1);
+  private final Peer inserter = peers.get(2);
+
+  @BeforeEach
+  void restoreOneOfTwoEqualParts() {
     deleter.splitNode("S", "b", "P");
     deleter.deleteNode("P");
     inserter.splitNode("S", "b", "Q");
     inserter.insertNode("R", 1, "n'new '");
     restorer.receiveEdits(deleter.log);
+    restorer.clockMillis = 5000;
     restorer.restoreNode("P");
     deleter.receiveEdits(inserter.log);
-    if (hasUndoneRestore) {
-      deleter.undoEdit(deleter.restoreNode("Q"));
-    }
-    if (hasSecondRestore) {
-      deleter.clockMillis += 1000; // This target takes effect for P, but does not extend to Q.
-      deleter.restoreNode("P");
-    }
+    deleter.undoEdit(deleter.restoreNode("Q"));
+  }
 
+  @Test
+  void changedOrderIsListed() {
+    assertListedUntilInsertIsMoved();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {2000, 9000})
+  void concurrentRestoreOfTheHolderClosesNoConflict(long clockMillis) {
+    deleter.clockMillis = clockMillis;
+    deleter.restoreNode("P");
+    assertListedUntilInsertIsMoved();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {2000, 9000})
+  void concurrentMoveOfTheHolderClosesNoConflict(long clockMillis) {
+    deleter.clockMillis = clockMillis;
+    deleter.restoreNode("P");
+    deleter.moveNode("P", "R", 0);
+    assertListedUntilInsertIsMoved();
+  }
+
+  @Test
+  void laterDeletionOfTheEmptyHolderClosesNoConflict() {
+    Peer.synchronize(peers);
+    restorer.deleteNode("P");
+    assertListedUntilInsertIsMoved();
+  }
+
+  private void assertListedUntilInsertIsMoved() {
     Peer.synchronize(peers);
     for (Peer peer : peers) {
       peer.restart();
-      assertThat(peer.renderTree()).isEqualTo("R(S(a'a ') P Q(b'b ') n'new ')");
+      assertThat(peer.renderTree()).endsWith("Q(b'b ') n'new ')");
       assertThat(peer.describeConflicts()).contains("changed_order:n");
     }
 
     inserter.moveNode("n", "R", 1);
     Peer.synchronize(peers);
     for (Peer peer : peers) {
-      assertThat(peer.renderTree()).isEqualTo("R(S(a'a ') n'new ' P Q(b'b '))");
+      assertThat(peer.renderTree()).endsWith("Q(b'b '))");
       assertThat(peer.describeConflicts()).noneMatch(name -> name.startsWith("changed_order"));
     }
   }
