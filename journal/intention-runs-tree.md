@@ -43,7 +43,6 @@ change an order, and `structure` 300049945 revives content.
 | `structure` 21076228 | The undo of a join revives a part in a deleted section, and the redo leaves it. | `moved_while_deleted` | A deletion |
 | `nesting` 21071997 | A redone outdent competes with a rejected move, and its undo changes nothing. | `changed_order` | A move |
 | `nesting` 8233810 | An undone outdent retires a rejected move, so a concurrent indent applies instead of being rejected. | The conflicts of the surrounding moves | A move |
-| `structure` 300044182 | Two authors split a section at one point, and each part is restored; one restore is undone. A step passes a concurrent insert. | **No** | A move |
 
 ## The two silent seeds
 
@@ -52,8 +51,18 @@ That undo writes no crossing, as `findPath` needs a visible parent, so `hasArriv
 `wouldReorder` now also applies if the author's last crossing still ends at the destination, and the redo is skipped.
 3,000 live histories of each workload from 200,000,000 have no violation with it. The runs of 50,000 were not repeated.
 
-**`structure` 300044182 is still silent,** the only one of 100,000 live `structure` histories. It was replayed, but no fix was built.
-B and C split at one point, and C inserts a step before its part. B's part is deleted; A restores it, while B restores C's part and undoes that.
-After the merge, C's part has the children and precedes the insert. It probably takes the position of A's restore, whose author had not seen the insert; that is not confirmed.
-
 The first fix of 300036201 also skipped the immediate redo of a move out of a retained parent (`structure` 64867). It now applies only once that parent is live.
+
+**`structure` 300044182 lists a `changed_order`.** B and C split at one point, into the parts P and Q, and C inserts a step before Q. P is deleted, and A restores it without having seen Q.
+Q inherits that target, so its key derives from P's and precedes the insert. The seen orders had the reversed pair, but the detector found no concurrent entry: A's is in P, which carries neither end.
+B's undone restore of Q is not the cause. It only removes the `concurrent_split` that is otherwise listed.
+
+| Option | Result |
+| --- | --- |
+| Also read the entries of the target's holder | Fixes the minimized history, but not the seed. There B restores P too, and that target takes effect for P alone. |
+| The same, if the holder is still at the target's position | Fixes the seed. But moving or deleting the empty P closes the conflict: 12 of 28 scripted variants list no `changed_order`. |
+| Recognize the inherited restore by Q's key, whose base is the derived key of an earlier part (chosen) | Fixes the seed and all 28 variants, and reads no other node. |
+| Keep the order, by deriving Q's key from the family's base | Not built. It would change the tree that stored edits of earlier formats give. |
+
+Only the listing changes, and formats 2 and 3 have no seen orders. `InheritedTargetOrderTest` has six variants.
+5,000 live histories of each workload from 200,000,000 have no violation, and as many conflicts as before: 4,591 in `structure` and 10,149 in `nesting`. The runs of 50,000 were not repeated.

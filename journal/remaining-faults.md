@@ -14,8 +14,8 @@ replayed 14 checker seeds; the other verdicts rest on the tests' source and the 
 | Fault | Why it may not stay | Smallest remedy |
 | --- | --- | --- |
 | Typing or undo at one paragraph's start fuses words. Undo seed 27 failed in a run of 44 seeds, and seed 47 in a run of 10; neither is diagnosed, and 47 had passed before | Listed, but in plain use, and no test shows that the sides are whole. | That test, or a fix. |
-| `structure` 300044182: a restored part of two equal splits passes an insert | It is silent, and no fix was built. The known issue that said "1 of 8,000" now names only this; [the other silent seed is fixed](intention-runs-tree.md#the-two-silent-seeds). | List a `changed_order`. |
 
+`structure` 300044182, in which a restored part passed an insert, [now lists a `changed_order`](intention-runs-tree.md#the-two-silent-seeds).
 [`hot_paragraph`](intention-runs-sides.md) has five doubled tokens in 100,000 histories. Each is a listed side that someone then chooses.
 The Lean replay [checks resumed joins again](replaced-tests.md#two-checks-restored), apart from spaces; no theorem covers them.
 
