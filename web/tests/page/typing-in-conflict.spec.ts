@@ -67,3 +67,23 @@ test("a first key keeps a prepended word whose author has typed elsewhere since"
   await expectTexts(ann.page, ["Then slowly open valve 2 now"]);
   expect(await ann.listSides()).toEqual([]);
 });
+
+test("a caret stays behind a number whose last digit a conflict has hidden", async ({
+  openRemoteTypists,
+  pressConcurrentKeys,
+}) => {
+  const [ann, bo] = await openRemoteTypists("");
+  await ann.selectText("|");
+  await ann.typeText("12");
+  await bo.selectText("|12");
+  await bo.page.clock.setFixedTime(Date.now() + 2000);
+  await pressConcurrentKeys([ann, "5"], [bo, "M"]);
+  await expectTexts(ann.page, ["M12"]);
+  await ann.page.keyboard.press("End");
+  await bo.typeText("8 ");
+  await expectTexts(ann.page, ["M8 125"]);
+
+  await ann.typeText(" Nm");
+
+  await expectTexts(bo.page, ["M8 125 Nm"]);
+});

@@ -137,7 +137,9 @@ export function findCaretPosition(
     const offset = holder?.state === node.state ? findOwnOffset(run!, holder) : undefined;
     if (offset !== undefined) return { ...caret, node: holder!.id, offset };
   }
-  return { ...caret, offset: remoteKeys.skipContinuedWord(node, caret.offset) };
+  const offset = remoteKeys.skipContinuedWord(node, caret.offset);
+  const isTyping = run !== null && !run.origin;
+  return { ...caret, offset: isTyping ? offset : remoteKeys.skipRevealedWordPart(node, offset) };
 }
 
 /** Returns the offset in `node` after the character that precedes the caret of the own version. */

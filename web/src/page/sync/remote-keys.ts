@@ -1,5 +1,6 @@
 /** The characters that colleagues have just typed. A word that has one may be unfinished. */
-import type { PageModel, PageNode } from "../model/page-model";
+import type { NodeId } from "../../api/types";
+import { hasTextConflict, type PageModel, type PageNode } from "../model/page-model";
 import { findRanges, sliceRuns, subtractRuns, type Run } from "../model/runs";
 
 /** The peer's merge treats authors as live typists for the same time. */
@@ -8,6 +9,8 @@ export const MAX_LIVE_MILLIS = 10_000;
 export class RemoteKeys {
   /** The characters that arrived with the latest read. */
   private latestRuns: Run[] = [];
+  /** The changed nodes in which a conflict may have hidden some of `latestRuns` before that read. */
+  private disputedIds = new Set<NodeId>();
   private arrivals: { runs: Run[]; timeMillis: number; precedesBreak?: boolean }[] = [];
 
   /** Records the characters that `current` has and `previous` lacks, except those of `ownSource`. */
@@ -28,6 +31,11 @@ export class RemoteKeys {
       listChangedNodes(previous, current).flatMap((node) => node.runs),
     );
     this.latestRuns = runs;
+    this.disputedIds = new Set(
+      listChangedNodes(previous, current)
+        .filter((node) => hasTextConflict(node, 0, node.text.length))
+        .map(({ id }) => id),
+    );
     this.arrivals = this.listArrivals();
     if (runs.length > 0) this.arrivals.push({ runs, timeMillis: Date.now() });
     if (previous.nodes.size !== current.nodes.size) {
@@ -80,6 +88,11 @@ export class RemoteKeys {
   skipContinuedWord(node: PageNode, offset: number): number {
     const isUnfinished = offset > 0 && this.countRecent(node, offset - 1, offset) > 0;
     return isUnfinished ? this.skipLatestWordPart(node, offset) : offset;
+  }
+
+  /** As `skipContinuedWord`, for the rest of a word, also the user's own, that a conflict hid. */
+  skipRevealedWordPart(node: PageNode, offset: number): number {
+    return this.disputedIds.has(node.id) ? this.skipLatestWordPart(node, offset) : offset;
   }
 
   /** Returns `offset`, moved behind the keys with which the latest read extends the word before it. */
