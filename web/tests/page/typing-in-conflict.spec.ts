@@ -1,7 +1,7 @@
 /** Keys of a user whose latest text is a side of a conflict, or could become one. */
 import { SKIPPED_UNDO_NOTICE } from "../../src/common/page-contract";
 import { expect } from "../support/fixtures";
-import { expectTexts } from "./support";
+import { expectTexts, readTexts } from "./support";
 import { test } from "./two-typists";
 
 test("a word stays whole if its first key crosses a join", async ({
@@ -86,4 +86,30 @@ test("a caret stays behind a number whose last digit a conflict has hidden", asy
   await ann.typeText(" Nm");
 
   await expectTexts(bo.page, ["M8 125 Nm"]);
+});
+
+test("Backspace corrects a word that a colleague's Enter has hidden", async ({
+  openRemoteTypists,
+  pressConcurrentKeys,
+}) => {
+  const [ann, bo] = await openRemoteTypists("50 bar", "60 bar");
+
+  // The order of the site ids decides whether the Enter hides the key, so each typist splits once.
+  for (const [text, typist, splitter] of [
+    ["50 bar", ann, bo],
+    ["60 bar", bo, ann],
+  ] as const) {
+    for (const each of [ann, bo]) await each.selectText(`|${text}`);
+    await splitter.typeText("125");
+    await pressConcurrentKeys([typist, "4"], [splitter, "Enter"]);
+    await expect
+      .poll(() => readTexts(typist.page))
+      .toContainEqual(expect.stringMatching(`^4?${text}$`));
+    await typist.typeText("7");
+    await typist.page.keyboard.press("Backspace");
+    await typist.typeText("8 ");
+
+    expect([...(await ann.listSides()), ...(await readTexts(ann.page))]).toContain(`48 ${text}`);
+  }
+  expect(await ann.listSides()).toHaveLength(2);
 });

@@ -246,7 +246,7 @@ export class Draft {
   /** Backspace in a word that a conflict hides. Returns false if the caret is not in one. */
   removeHiddenKey(): boolean {
     const { run, node, from } = this;
-    const removal = run && findHiddenRemoval(run, node, from.offset);
+    const removal = run && findHiddenRemoval(run, this.model, node, from.offset);
     if (!removal) return false;
     const [shown] = findRanges(node.runs, removal.removed);
     const { cursor } = run;
@@ -381,7 +381,7 @@ export class Draft {
       from === to
         ? ((previousLine && findUnsavedLineVersion(previousLine, this.getNode(node))) ??
           findContestedOrigin(run, anchor, seen.text) ??
-          findHiddenVersion(run, this.getNode(node), to))
+          findHiddenVersion(run, this.model, this.getNode(node), to))
         : undefined;
     const lineStart = to === 0 ? 0 : (origin?.anchor.offset ?? to);
     const lineSeen = origin?.seen ?? seen;

@@ -87,7 +87,11 @@ export function separateFromJunctions(draft: Draft, text: string): void {
   if (!junctions.isAtStart && !junctions.isAtEnd) return;
   draft.junctions = {};
   // The peer applies such a key to its author's own version, which has no junction.
-  if (draft.isCollapsed && draft.run && continuesHiddenKey(draft.run, draft.node, to.offset))
+  if (
+    draft.isCollapsed &&
+    draft.run &&
+    continuesHiddenKey(draft.run, draft.model, draft.node, to.offset)
+  )
     return;
   // The run would take the joined text for concurrent typing, and describe the text before the join.
   draft.run = undefined;

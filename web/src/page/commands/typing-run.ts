@@ -4,7 +4,7 @@
  */
 import { createRandomKey } from "../../api/client";
 import { clampOffset, createTextAnchor, type Anchor, type Position } from "../model/anchors";
-import { getSibling, hasTextConflict, type PageNode } from "../model/page-model";
+import { getSibling, hasTextConflict, type PageModel, type PageNode } from "../model/page-model";
 import { findRanges, hasSameCharacters, sliceRuns } from "../model/runs";
 import { isLocalId, type Change, type SeenText } from "../sync/intents";
 import type { PageSession } from "../sync/session";
@@ -93,11 +93,16 @@ export function computeOwnVersion(
  */
 export function findHiddenVersion(
   run: TypingRun,
+  model: PageModel,
   node: PageNode,
   offset: number,
 ): SeenCaret | undefined {
-  if (run.origin || !run.ownVersion || !node.conflicts) return undefined;
+  if (run.origin || !run.ownVersion) return undefined;
   const { anchor, seen } = run.ownVersion;
+  // The page lists a conflict across a colleague's split only in the first part.
+  const firstPart = anchor.node === node.id ? undefined : model.nodes.get(anchor.node);
+  const isSplitDisputed = firstPart && hasTextConflict(firstPart, firstPart.text.length);
+  if (!node.conflicts && !isSplitDisputed) return undefined;
   const lastShown = findRanges(sliceRuns(seen.runs, 0, anchor.offset), node.runs).at(-1);
   const hiddenEnd = lastShown?.to === anchor.offset ? lastShown.from : anchor.offset;
   // The page shows unsaved keys behind the colleague's word, also after a space.
@@ -106,15 +111,21 @@ export function findHiddenVersion(
     !next || isLocalId(next.source) || !/\s/.test(seen.text.slice(hiddenEnd, anchor.offset));
   return hiddenEnd > 0 &&
     continuesHidden &&
-    hasTextConflict(node, offset - (anchor.offset - hiddenEnd))
+    (hasTextConflict(node, offset - (anchor.offset - hiddenEnd)) ||
+      (isSplitDisputed && offset === anchor.offset - hiddenEnd))
     ? structuredClone(run.ownVersion)
     : undefined;
 }
 
 /** Returns whether a key at `offset` follows a key of `run` that a conflict hides. */
-export function continuesHiddenKey(run: TypingRun, node: PageNode, offset: number): boolean {
+export function continuesHiddenKey(
+  run: TypingRun,
+  model: PageModel,
+  node: PageNode,
+  offset: number,
+): boolean {
   const resumed = run.wasHidden ? resumeRun(run, node, offset, offset) : undefined;
-  return resumed !== undefined && findHiddenVersion(resumed, node, offset) !== undefined;
+  return resumed !== undefined && findHiddenVersion(resumed, model, node, offset) !== undefined;
 }
 
 function isExpired({ changeMillis, origin }: TypingRun): boolean {
@@ -148,8 +159,13 @@ function findOwnOffset({ ownVersion }: TypingRun, node?: PageNode): number | und
 }
 
 /** Returns the fields of a splice that removes the character before the caret of a hidden version. */
-export function findHiddenRemoval(run: TypingRun, node: PageNode, offset: number) {
-  const version = isExpired(run) ? undefined : findHiddenVersion(run, node, offset);
+export function findHiddenRemoval(
+  run: TypingRun,
+  model: PageModel,
+  node: PageNode,
+  offset: number,
+) {
+  const version = isExpired(run) ? undefined : findHiddenVersion(run, model, node, offset);
   if (!version) return undefined;
   const { anchor, seen } = version;
   const from = clampOffset(seen.text, anchor.offset - 1);
