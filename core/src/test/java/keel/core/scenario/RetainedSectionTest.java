@@ -2,9 +2,12 @@ package keel.core.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import keel.core.Conflict;
 import keel.core.Id;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -30,6 +33,28 @@ class RetainedSectionTest {
           .extracting(Conflict::kind)
           .containsExactly(Conflict.Kind.MOVED_WHILE_DELETED);
     }
+  }
+
+  @Test
+  void repeatedOuterDeletionsDoNotGrow() {
+    List<Peer> peers = Scenario.createPeers("R(C(S(a'Set 50 Nm.')) m)", 2);
+    Peer peer = peers.getLast();
+    peers.getFirst().deleteNode("S");
+    peer.replaceText("a", "50", "65");
+    peer.moveNode("m", "S", 1);
+    Peer.synchronize(peers);
+
+    Set<Integer> idCounts = new HashSet<>();
+    for (int round = 0; round < 10; round++) {
+      peer.deleteNode("C");
+      idCounts.add(peer.log.getLast().lastCounter() - peer.log.getLast().firstCounter());
+      peer.restoreNode("C");
+    }
+
+    assertThat(idCounts).hasSize(1);
+    assertThat(peer.document.getConflicts(peer.getId("a")))
+        .extracting(Conflict::kind)
+        .containsExactly(Conflict.Kind.EDITED_WHILE_DELETED);
   }
 
   @ParameterizedTest

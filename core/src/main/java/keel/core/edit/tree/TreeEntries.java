@@ -7,7 +7,9 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import keel.core.conflict.ConflictFinder;
 import keel.core.conflict.UndoneMoves;
 import keel.core.edit.context.Arguments;
@@ -194,7 +196,14 @@ public final class TreeEntries {
   private void keepLateEditsListed(Node inner) {
     tree.resolve();
     if (ConflictFinder.hasOpenLateEdit(edit.nodes, inner)) {
-      inner.getDeleteMarkers().forEach(marker -> repeatDeleteMarker(inner, marker));
+      // Repeating the earlier repetitions too would double the markers at each outer deletion.
+      Set<List<Object>> effects = new HashSet<>();
+      for (Entry.DeleteMarker marker : inner.getDeleteMarkers()) {
+        if (effects.add(
+            List.of(LongList.of(marker.context()), LongList.of(marker.nodes()), marker.isWeak()))) {
+          repeatDeleteMarker(inner, marker);
+        }
+      }
       edit.inverses.add(new Inverse.RevertDelete(inner.id, edit.timestamp, false));
     }
   }
