@@ -767,6 +767,7 @@ paths:
       parameters:
         - { $ref: "#/components/parameters/Id" }
         - { name: subsections, in: query, description: Includes all subsections in `hash` and `unapproved`, schema: { type: boolean } }
+        - { $ref: "#/components/parameters/Cursor" }
       responses:
         "200":
           description: Success
@@ -792,7 +793,7 @@ paths:
       operationId: recordDecision
       summary: Approve or reject the section that holds a node, or withdraw its approval
       description: >-
-        Another `hash` than the present one is 409 `stale_revision`. Each 64 sections are one edit, so after a failure a repetition decides the rest.
+        Another `hash` than the present one is 409 `stale_revision`. Each 64 sections are one edit, so after a failure a request with the new `hash` decides the rest.
       parameters:
         - { $ref: "#/components/parameters/Id" }
         - { $ref: "#/components/parameters/IdempotencyKey" }
@@ -2203,14 +2204,15 @@ components:
     SectionReview:
       allOf: [{ $ref: "#/components/schemas/ApprovalStatus" }]
       type: object
-      required: [hash, mayDecide, requests, decisions, unapprovedCount, unapproved]
+      required: [hash, mayDecide, requests, decisions, unapprovedCount, unapproved, next]
       properties:
         hash: { type: string }
         mayDecide: { type: boolean }
         requests: { type: array, items: { $ref: "#/components/schemas/Message" } }
         decisions: { type: array, items: { $ref: "#/components/schemas/Decision" }, description: Those that none supersedes }
         unapprovedCount: { type: integer }
-        unapproved: { type: array, items: { $ref: "#/components/schemas/UnapprovedSection" }, description: "The first ones, up to about 2,000 changes" }
+        unapproved: { type: array, items: { $ref: "#/components/schemas/UnapprovedSection" }, description: "One page of the sections that an approval would sign, with about 2,000 changes" }
+        next: { type: [string, "null"], description: Pages belong together only if their `hash` is equal }
     QueuedSection:
       type: object
       required: [location, requests]

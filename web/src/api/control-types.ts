@@ -74,6 +74,7 @@ export interface SectionReview extends ApprovalStatus {
   decisions: Decision[];
   unapprovedCount: number;
   unapproved: UnapprovedSection[];
+  next: string | null;
 }
 
 export interface QueuedSection {

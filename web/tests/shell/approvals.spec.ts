@@ -147,3 +147,42 @@ test("the Approve dialog shows the pictures that it covers", async ({ startPeers
   await submitSigned(page, "Approve");
   await expect(page.getByTestId("approval-status")).toHaveText("Approved");
 });
+
+test("the Approve dialog pages through all sections that it covers", async ({
+  startPeers,
+  openEditor,
+}) => {
+  const [peer] = await startPeers(SMALL_MANUAL, 1);
+  const parent = await peer.findNodeId("Plating");
+  const insertions = [2000, 1].map((length) => ({
+    op: "insert" as const,
+    parent,
+    node: {
+      type: "section",
+      label: "Values",
+      children: Array.from({ length }, (_, index) => ({
+        type: "para",
+        text: `${index + 1} of ${length} Nm`,
+      })),
+    },
+  }));
+  await peer.api.submitEdit("Ada", insertions, "values");
+  const { code } = await postAsAdministrator(peer, "/people", {
+    name: "Ben",
+    roles: ["author", "approver"],
+  });
+  const page = await openEditor(peer, "Ben", parent);
+  await enrolPerson(page, code);
+  const dialog = page.getByRole("dialog");
+
+  await page.getByTestId("approval-status").click();
+  await page.getByLabel("With all subsections").check();
+  await page.getByRole("button", { name: "Approve…" }).click();
+  await expect(dialog).toContainText("2000 of 2000 Nm");
+  await dialog.getByRole("button", { name: "Next" }).click();
+  await expect(dialog).toContainText("1 of 1 Nm");
+  await expect(dialog.getByRole("button", { name: "Next" })).toBeDisabled();
+  await dialog.getByLabel("Your passphrase").fill(PASSPHRASE);
+  await page.keyboard.press("Enter");
+  await expect(page.getByTestId("approval-status")).toHaveText("Approved");
+});

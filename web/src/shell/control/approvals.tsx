@@ -58,7 +58,9 @@ function openDecisionDialog(
           onDone();
         }}
       >
-        {verdict === "approved" && <ApprovalChanges review={review} showsDrafts />}
+        {verdict === "approved" && (
+          <ApprovalChanges workspace={workspace} review={review} showsDrafts />
+        )}
         <TextArea
           label={verdict === "approved" ? "Reason (optional)" : "Reason"}
           name="reason"
@@ -175,7 +177,14 @@ function SectionCard({ workspace, section }: { workspace: Workspace; section: No
           </button>
         )}
       </div>
-      {(review.approval || subsections) && <ApprovalChanges review={review} showsDrafts={false} />}
+      {(review.approval || subsections) && (
+        <ApprovalChanges
+          key={review.hash}
+          workspace={workspace}
+          review={review}
+          showsDrafts={false}
+        />
+      )}
     </section>
   );
 }

@@ -134,6 +134,7 @@ export function Pager(props: {
   return (
     <div class="pager">
       <button
+        type="button"
         class="button"
         disabled={cursors.length === 0}
         onClick={() => onChange(cursors.slice(0, -1))}
@@ -141,7 +142,12 @@ export function Pager(props: {
         Previous
       </button>
       <span class="detail">Page {cursors.length + 1}</span>
-      <button class="button" disabled={!next} onClick={() => onChange([...cursors, next!])}>
+      <button
+        type="button"
+        class="button"
+        disabled={!next}
+        onClick={() => onChange([...cursors, next!])}
+      >
         Next
       </button>
     </div>

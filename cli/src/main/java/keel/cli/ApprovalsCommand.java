@@ -17,6 +17,7 @@ import picocli.CommandLine.Parameters;
         "%nExample:%n  keel approvals show --data ~/keel SECTION%n  keel approvals approve --data ~/keel --hash HASH SECTION")
 final class ApprovalsCommand {
   private static final String HASH = "The \"hash\" that `keel approvals show` printed.";
+  private static final String CURSOR = "Continue after the page whose \"next\" this is.";
   private static final String REASON = "The reason, which is signed too.";
 
   /** Names a section, with or without its subsections. */
@@ -49,10 +50,7 @@ final class ApprovalsCommand {
   void listRequests(
       @Mixin DataOption data,
       @Option(names = "--mine", description = "Only those that you may approve.") boolean isOwnOnly,
-      @Option(
-              names = "--cursor",
-              paramLabel = "NEXT",
-              description = "Continue after the page whose \"next\" this is.")
+      @Option(names = "--cursor", paramLabel = "NEXT", description = CURSOR)
           @Nullable String cursor)
       throws IOException {
     PeerQuery.queryRunningPeer(
@@ -64,10 +62,15 @@ final class ApprovalsCommand {
   @Command(
       name = "show",
       description = "Print the status, the changes since approval, and the hash.")
-  void showSection(@Mixin SectionOptions section) throws IOException {
+  void showSection(
+      @Mixin SectionOptions section,
+      @Option(names = "--cursor", paramLabel = "NEXT", description = CURSOR)
+          @Nullable String cursor)
+      throws IOException {
     PeerQuery.queryRunningPeer(
         section.data.directory,
-        formatPath(section.id, "approval?subsections=" + section.includesSubsections),
+        formatPath(section.id, "approval?subsections=" + section.includesSubsections)
+            + PeerQuery.formatParameter("cursor", cursor),
         RecoveryCommands::printJson);
   }
 

@@ -83,6 +83,49 @@ class ApprovalsApiTest extends ApprovalFixture {
   }
 
   @Test
+  void approvalSignsNoSectionThatItsReviewOmitted() throws Exception {
+    approveSection(section);
+    JsonNode review = getReview(peer, chapter);
+    assertThat(review.get("unapprovedCount").asInt()).isOne();
+    postDecision(peer, approver, section, "withdrawn").getJson();
+
+    postAs(
+            peer,
+            approver,
+            "/nodes/" + chapter + "/decisions",
+            "{%s,'subsections':true,'verdict':'approved','hash':%s}"
+                .formatted(SIGNED, review.get("hash")))
+        .assertError(409, "stale_revision", "changed since it was displayed");
+
+    approveSection(chapter);
+    postAs(peer, author, "/nodes/" + section + "/approval-requests", "{}").getJson();
+    assertThat(getReview(peer, chapter).get("unapproved").findValuesAsText("text"))
+        .contains("50 Nm");
+  }
+
+  @Test
+  void changeOfAGridNamesRowsColumnsAndCells() throws Exception {
+    String cell =
+        applyEdit(
+                """
+                {'op':'insert','parent':'%s','node':{'type':'tgroup','attributes':{'cols':'3'},'children':[
+                  {'type':'colspec','attributes':{'colname':'a'}},{'type':'colspec','attributes':{'colname':'b'}},
+                  {'type':'colspec','attributes':{'colname':'c'}},{'type':'tbody','children':[
+                    {'type':'row','children':[{'type':'entry','text':'M8'}]},
+                    {'type':'row','children':[{'type':'entry','text':'Torque'},{'type':'entry','text':'25 Nm'}]}]}]}}""",
+                section)
+            .at("/created/9")
+            .asText();
+    approveSection(section);
+    applyEdit("{'op':'setAttribute','node':'%s','name':'colname','value':'c'}", cell);
+
+    JsonNode change = getReview(peer, section).at("/unapproved/0/changes/0");
+    assertThat(change.at("/before/text").asText())
+        .contains("Row 2: column 1 “Torque”; column 2 “25 Nm”");
+    assertThat(change.at("/after/text").asText()).contains("column 3 “25 Nm”").doesNotContain("M8");
+  }
+
+  @Test
   void rejectionAnswersTheRequestAndKeepsTheEarlierApproval() throws Exception {
     approveSection(section);
     setTorque(55);

@@ -39,9 +39,18 @@ public record SectionContent(
    */
   public record Line(Id node, String text, String markup, List<Id> targets) {
     private static final String SUBSECTION = "subsection ";
+    private static final String GRID = "grid ";
 
     static Line forSubsection(Id node, int depth) {
       return new Line(node, "", SUBSECTION + node + " " + depth, List.of());
+    }
+
+    static Line forGrid(Id table, String layout) {
+      return new Line(table, "", GRID + layout, List.of());
+    }
+
+    public boolean isGrid() {
+      return markup.startsWith(GRID);
     }
 
     public boolean isSubsection() {

@@ -224,11 +224,7 @@ public final class SectionReader {
         NodeView table = Grids.findTable(tree, node);
         if (tables.add(table.id())) {
           lines.add(
-              new Line(
-                  table.id(),
-                  "",
-                  "grid " + ShownContentHash.formatLayout(Grids.readGrid(tree, table)),
-                  List.of()));
+              Line.forGrid(table.id(), ShownContentHash.formatLayout(Grids.readGrid(tree, table))));
         }
       }
       pushSuccessors(node, presentation, next, warning);

@@ -22,13 +22,20 @@ public record DecisionPlanner(
   /** Each edit has one signature, and each further doubling adds a hash to every section. */
   private static final int MAX_BATCH_SIZE = 64;
 
-  /** Visits the sections that the decision covers, and returns the hash that a request names. */
+  /**
+   * Visits the sections that the decision covers, and returns the hash that a request names. That
+   * of several sections includes which need an approval, since only those are displayed.
+   */
   public String hashSections(BiConsumer<Id, SectionContent> visitor) {
     List<String> hashes = new ArrayList<>();
     approvals.reader.visitSections(
         section,
         (id, content) -> {
-          hashes.add(SectionContent.hashLines(content.lines()));
+          boolean isSeveral =
+              includesSubsections
+                  && (!id.equals(section) || !content.warningsBySubsection().isEmpty());
+          boolean isOmitted = isSeveral && !needsApproval(id);
+          hashes.add(SectionContent.hashLines(content.lines()) + (isOmitted ? " approved" : ""));
           visitor.accept(id, content);
           return includesSubsections;
         });
@@ -61,7 +68,7 @@ public record DecisionPlanner(
     if (verdict != Decision.Verdict.WITHDRAWN && !hash.equals(seenHash)) {
       throw new InvalidOperationException(
           InvalidOperationException.Code.STALE_REVISION,
-          "the content has changed since it was displayed; review it again");
+          "the content or its status has changed since it was displayed; review it again");
     }
     ApprovalDifferences differences = new ApprovalDifferences(approvals, edits);
     List<List<Operation>> planned = new ArrayList<>();
@@ -102,6 +109,11 @@ public record DecisionPlanner(
       planned.add(takeBatch(signer, leaves, contents));
     }
     return planned;
+  }
+
+  /** Returns whether an approval would sign the section {@code id}. */
+  public boolean needsApproval(Id id) {
+    return hasEffect(Decision.Verdict.APPROVED, id, approvals.readReview(id));
   }
 
   private boolean hasEffect(Decision.Verdict verdict, Id id, Approvals.Review review) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import keel.core.Id;
+import keel.formats.approval.GridDescription;
 import keel.formats.approval.SectionContent;
 import keel.formats.approval.SectionContent.Line;
 import keel.formats.json.Json;
@@ -28,13 +29,14 @@ import org.jspecify.annotations.Nullable;
 
 /** {@code GET /nodes/{id}/approval}: a section's status, and what an approval would now cover. */
 record ApprovalResource(ApiContext context, PresentationQueries queries) implements Handler {
-  /** Once the listed sections have this many changes, further ones are only counted. */
+  /** Once the listed sections have this many changes, further ones are on the next page. */
   private static final int MAX_CHANGE_COUNT = 2000;
 
   @Override
   public void handleRequest(Exchange exchange) {
     Id section = DecisionResource.findSection(exchange, context.replica().getDocument());
     boolean includesSubsections = "true".equals(exchange.getQueryParameter("subsections"));
+    int firstIndex = exchange.getIntParameter("cursor", 0, 0, Integer.MAX_VALUE);
     Authorizer.Principal principal = context.authorizer().findPrincipal(exchange);
     History history = context.pastStates().captureHistory();
     Approvals approvals =
@@ -45,14 +47,15 @@ record ApprovalResource(ApiContext context, PresentationQueries queries) impleme
         history.present(),
         (json, presenter) -> {
           List<Id> unapproved = new ArrayList<>();
+          DecisionPlanner planner =
+              new DecisionPlanner(approvals, history.edits(), section, includesSubsections);
           String hash =
-              new DecisionPlanner(approvals, history.edits(), section, includesSubsections)
-                  .hashSections(
-                      (id, _) -> {
-                        if (approvals.getOwnStatus(id).status() != Approvals.Status.APPROVED) {
-                          unapproved.add(id);
-                        }
-                      });
+              planner.hashSections(
+                  (id, _) -> {
+                    if (planner.needsApproval(id)) {
+                      unapproved.add(id);
+                    }
+                  });
           json.writeStringField("node", section.toString());
           json.writeStringField("hash", hash);
           writeStatus(json, approvals, section);
@@ -71,7 +74,8 @@ record ApprovalResource(ApiContext context, PresentationQueries queries) impleme
           ApprovalDifferences differences = new ApprovalDifferences(approvals, history.edits());
           Set<String> storedBlobs = Set.copyOf(blobs.join());
           Locator locator = new Locator(presenter);
-          for (int index = 0, changeCount = 0;
+          int index = firstIndex;
+          for (int changeCount = 0;
               index < unapproved.size() && changeCount < MAX_CHANGE_COUNT;
               index++) {
             changeCount +=
@@ -79,6 +83,7 @@ record ApprovalResource(ApiContext context, PresentationQueries queries) impleme
                     json, approvals, differences, locator, storedBlobs, unapproved.get(index));
           }
           json.writeEndArray();
+          Json.writeNullableField(json, "next", index < unapproved.size() ? index : null);
         });
   }
 
@@ -126,7 +131,9 @@ record ApprovalResource(ApiContext context, PresentationQueries queries) impleme
     Presenter presenter = approvals.reader.presenter;
     SectionContent content = approvals.reader.readSection(section);
     List<ApprovalDifferences.LineChange> changes =
-        differences.findChanges(section, content.lines());
+        approvals.getOwnStatus(section).status() == Approvals.Status.APPROVED
+            ? null // It is signed again, so all of it is displayed.
+            : differences.findChanges(section, content.lines());
     json.writeStartObject();
     json.writeObjectFieldStart("section");
     locator.writeSummary(json, presenter.tree.getNode(section));
@@ -142,8 +149,8 @@ record ApprovalResource(ApiContext context, PresentationQueries queries) impleme
     json.writeArrayFieldStart("changes");
     for (ApprovalDifferences.LineChange change : changes) {
       json.writeStartObject();
-      writeLine(json, "before", change.before(), presenter);
-      writeLine(json, "after", change.after(), presenter);
+      writeLine(json, "before", change.before(), change.after(), presenter);
+      writeLine(json, "after", change.after(), change.before(), presenter);
       json.writeArrayFieldStart("authors");
       for (String author : approvals.people.formatAuthors(change.encodedAuthors())) {
         json.writeString(author);
@@ -157,7 +164,11 @@ record ApprovalResource(ApiContext context, PresentationQueries queries) impleme
   }
 
   private static void writeLine(
-      JsonGenerator json, String name, @Nullable Line line, Presenter presenter)
+      JsonGenerator json,
+      String name,
+      @Nullable Line line,
+      @Nullable Line other,
+      Presenter presenter)
       throws IOException {
     if (line != null) {
       json.writeObjectFieldStart(name);
@@ -166,7 +177,7 @@ record ApprovalResource(ApiContext context, PresentationQueries queries) impleme
           "text",
           line.isSubsection()
               ? "Subsection “" + presenter.formatTitle(presenter.tree.getNode(line.node())) + "”"
-              : line.text());
+              : line.isGrid() ? GridDescription.describeGrid(presenter, line, other) : line.text());
       json.writeStringField("markup", line.markup());
       json.writeEndObject();
     }
