@@ -31,6 +31,11 @@ No rejected option was built; the reasons against them are reasoned, not measure
 | A rejection of other content superseded the rejection that blocked a concurrent approval. | Only an approval, or a rejection of the same content, supersedes a rejection. | Also superseding the blocked approval fails if it arrives after the second rejection. |
 | A picture that the approver's peer lacked could be approved. | Signing needs its blob. The status does not, so peers agree on it. | |
 | A referenced title with an open conflict was printed as approved. | While a value conflict is open, a section is read again with the export's conflict notes, and must be equal. That second reading was not timed. | Checking link targets misses a title in a child node, and counts conflicts that are not printed. |
+| A footnote changed from 10 to 99 bar, and a section that refers to it stayed approved: its line had only "[1]" and the id of the footnote's paragraph. | A link carries the footnote that it names, whose text and markup join the referring line, and so an inherited warning too. | Hashing the footnote's paragraph would outdate the approval for words outside the footnote. |
+| A chapter's footer said "Approved by Ben" over a value that only Di had approved. | A status names the signers of all that it covers: the latest three, and a count. | Outdating the chapter would need a signature on every ancestor for each change. |
+| A removed person's withdrawal or rejection made a section a draft, but was reported as without effect. | It applies, and the status and the check name it. `isAuthorized` is separate from `isInEffect`. | Ignoring it: a true "wrong torque" that is concurrent with a demotion would leave the value approved. The price is that an old directory can force new approvals. |
+| The Approve dialog signed sections that it did not show, and showed a moved cell as ids. | The review has pages. A grid is described by its changed rows. | A word difference of two grid descriptions was built, and interleaved them unreadably. Requiring a visit to each page would make a baseline of 400,000 nodes 200 requests. |
+| A subsection whose approval was withdrawn while the dialog was open, or that had an open request, was signed unseen. | The hash of several sections includes which are displayed, and the review lists exactly those that are signed. | |
 
 ## Cost
 
