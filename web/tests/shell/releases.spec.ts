@@ -1,3 +1,4 @@
+import { postAsAdministrator } from "../support/control";
 import { randomBytes } from "node:crypto";
 import { existsSync } from "node:fs";
 import { readFile } from "node:fs/promises";
@@ -71,6 +72,38 @@ test("a release that is issued offline reads the same on another peer after late
 
   await ben.getByRole("button", { name: "Back to editing" }).click();
   await expect(ben.getByRole("main")).toContainText("Torque to 60 Nm.");
+});
+
+test("a release omits an edit that arrives while it is confirmed", async ({
+  startPeers,
+  openEditor,
+}) => {
+  const [first, second] = await startPeers(SMALL_MANUAL);
+  const torque = await first.findNodeId("Torque to 50 Nm.");
+  const page = await openEditor(first, "Ada", torque);
+  const panel = await openPanel(page, "Releases");
+  const dialog = await submitName(panel, "B");
+  await expect(dialog).toBeVisible();
+
+  await second.submitEdit("Ben", replaceTorque(torque, "99"));
+  await waitForConvergence(first, second);
+  await dialog.getByRole("button", { name: "Issue it" }).click();
+
+  await panel.getByRole("button", { name: "Read" }).click();
+  await expect(getSheet(page)).toContainText("Torque to 50 Nm.");
+});
+
+test("a visitor does not open on an unsigned release", async ({ startPeers, openEditor }) => {
+  const [peer] = await startPeers(SMALL_MANUAL, 1);
+  const torque = await peer.findNodeId("Torque to 50 Nm.");
+  await issueRelease(peer, "B", "Ada");
+  await postAsAdministrator(peer, "/people", { name: "Ada", roles: ["publisher"] });
+  const page = await openEditor(peer, null, torque);
+
+  const panel = await openPanel(page, "Releases");
+  await expect(panel.getByRole("article", { name: "B" })).toContainText("unsigned");
+  await expect(page.getByTestId("approval-status")).toBeVisible();
+  await expect(getSheet(page)).toBeHidden();
 });
 
 test("open conflicts and a name that two peers chose are pointed out", async ({

@@ -3,8 +3,9 @@ import { formatCount, formatTitle } from "../state/wording";
 import type { Workspace } from "../state/workspace";
 import { NodeLink } from "../widgets/parts";
 
-export async function checkManual({ api }: Workspace): Promise<FindingGroup[]> {
-  return (await api.requestJson<{ groups: FindingGroup[] }>("GET", "/check")).groups;
+/** A release can name `version`, the state that `groups` describe. */
+export function checkManual({ api }: Workspace) {
+  return api.requestJson<{ version: string; groups: FindingGroup[] }>("GET", "/check");
 }
 
 export function formatFindings({ kind, count }: FindingGroup): string {

@@ -15,13 +15,16 @@ function openState(workspace: Workspace, state: ManualState, baseline: ManualSta
   workspace.viewer.openView({ state, baseline, node });
 }
 
-/** Asks again if more conflicts have arrived meanwhile. */
-async function confirmRelease(
+function getConflictCount(findings: FindingGroup[]): number {
+  return findings.find(({ kind }) => kind === "open_conflict")?.count ?? 0;
+}
+
+function confirmRelease(
   workspace: Workspace,
   name: string,
   findings: FindingGroup[],
-  count = workspace.conflictCount.value,
 ): Promise<boolean> {
+  const count = getConflictCount(findings);
   const isAlone = workspace.status.value.connectedPeerCount === 0;
   const others = findings.filter(({ kind }) => kind !== "open_conflict").map(formatFindings);
   const sentences = [
@@ -29,21 +32,14 @@ async function confirmRelease(
       `The manual has ${formatCount(count, "open conflict")}, which the release will show and print.`,
     others.length > 0 && `The check found ${others.join(", ")}; the panel lists them.`,
     isAlone && "This computer is not connected, so it may lack your colleagues’ latest edits.",
+    "The release has the manual as it was just checked, without any edit that arrives later.",
     `A release cannot be changed${workspace.account.state.value?.isRequired ? " or renamed" : ", renamed or withdrawn"}.`,
   ];
-  const isConfirmed = await workspace.feedback.requestConfirmation({
+  return workspace.feedback.requestConfirmation({
     title: `Issue “${name}”${count > 0 ? " with open conflicts" : ""}?`,
     message: sentences.filter(Boolean).join(" "),
     confirmLabel: count + others.length > 0 ? "Issue it anyway" : "Issue it",
   });
-  if (!isConfirmed) return false;
-  const options = { query: { exact: true } };
-  const current = await workspace.api.requestJson<{ count: number }>(
-    "GET",
-    "/conflicts/count",
-    options,
-  );
-  return current.count <= count || confirmRelease(workspace, name, findings, current.count);
 }
 
 function ReleaseForm({ workspace }: { workspace: Workspace }) {
@@ -57,18 +53,26 @@ function ReleaseForm({ workspace }: { workspace: Workspace }) {
 
   async function runCheck() {
     setFindings(undefined);
-    const groups = await checkManual(workspace);
-    setFindings(groups);
-    return groups;
+    const check = await checkManual(workspace);
+    setFindings(check.groups);
+    return check;
   }
 
-  async function issueRelease() {
-    if (!(await confirmRelease(workspace, name.trim(), await runCheck()))) return;
+  /** Releases the checked state. Checks and asks again if more conflicts have arrived meanwhile. */
+  async function issueRelease(): Promise<void> {
     if (workspace.saveState.value.unsavedCount > 0) {
       return setError("Your latest changes are not saved yet. Issue the release once they are.");
     }
-    const body = { name, author: workspace.account.name.value, ...(isSigned && { passphrase }) };
-    // An automatic retry could release a later state than the one that the user confirmed.
+    const { version, groups } = await runCheck();
+    if (!(await confirmRelease(workspace, name.trim(), groups))) return;
+    const { count } = await workspace.api.requestJson<{ count: number }>(
+      "GET",
+      "/conflicts/count",
+      { query: { exact: true } },
+    );
+    if (count > getConflictCount(groups)) return issueRelease();
+    const author = workspace.account.name.value;
+    const body = { name, author, version, ...(isSigned && { passphrase }) };
     await workspace.api.requestJson("POST", "/releases", { body });
     workspace.savedEditCount.value++;
     setName("");

@@ -301,13 +301,12 @@ export class Workspace {
     this.feedback.showNotice({ message, key: "link", isPersistent: !isSecureContext });
   }
 
-  /** Whoever only reads starts on the latest release in force, a signed one if there is any. */
+  /** Whoever only reads starts on the latest signed release in force, or else on the draft. */
   private async openLatestRelease(): Promise<void> {
     const { isRequired, person } = this.account.state.value!;
     if (!isRequired || person?.roles.some((role) => role !== "reader")) return;
     const { items } = await this.api.requestJson<{ items: Release[] }>("GET", "/releases");
-    const inForce = items.filter(({ withdrawal }) => !withdrawal);
-    const latest = inForce.findLast(({ signer }) => signer !== null) ?? inForce.at(-1);
+    const latest = items.findLast(({ signer, withdrawal }) => signer !== null && !withdrawal);
     if (!latest || this.viewer.view.value) return;
     const node = new URLSearchParams(location.hash.slice(1)).get("node") ?? "root";
     this.viewer.openView({ state: { release: latest.id }, baseline: null, node });

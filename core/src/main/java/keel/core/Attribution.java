@@ -31,14 +31,19 @@ public record Attribution(String name, @Nullable String keyId, String deviceId) 
 
   /** Returns the name for a text that is written once, and so cannot say that it is verified. */
   public String formatName() {
-    return keyId != null ? name : formatLabel(/* isKeyValid= */ false);
+    return keyId != null ? name : formatLabel(/* isKeyValid= */ false, /* hasPeople= */ false);
   }
 
-  /** Returns the text that listings show. No unverified name gives that of a verified person. */
-  public String formatLabel(boolean isKeyValid) {
+  /**
+   * Returns the text that listings show. If {@code hasPeople}, every name without a valid key is
+   * labelled, whatever its characters.
+   */
+  public String formatLabel(boolean isKeyValid, boolean hasPeople) {
     if (keyId != null) {
       return name + (isKeyValid ? " (verified on " + deviceId + ")" : " (unverified)");
     }
-    return name.contains("(verified") ? name + " (unverified)" : name;
+    return (hasPeople && !name.isEmpty()) || name.contains("(verified")
+        ? name + " (unverified)"
+        : name;
   }
 }

@@ -3,6 +3,7 @@ package keel.peer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -124,6 +125,60 @@ class SignedReleasesApiTest extends ApprovalFixture {
                     .replaceAll(" +", " ")
                     .strip())
         .contains("release Cy valid", "decision Ben valid Seals", "edit Ada " + paragraph);
+  }
+
+  @Test
+  void releaseHasTheCheckedStateDespiteLaterEdits() throws Exception {
+    approveSection("root");
+    try (PeerFixture second =
+        PeerFixture.startPeer(directory.resolve("second"), peer.getInvitation())) {
+      String version = peer.sendGet("/check").getJson().path("version").asText();
+      String expected = peer.sendGet("/export").body();
+      setTorque(99);
+      String body = "{" + SIGNED + ",'name':'%s','version':'%s'}";
+
+      postAs(peer, publisher, "/releases", body.formatted("A", version)).getJson();
+
+      second.waitUntilIdentical(peer);
+      for (PeerFixture each : List.of(peer, second)) {
+        assertThat(each.sendGet("/export?release=A").body()).isEqualTo(expected);
+      }
+      assertThat(exportRelease("A"))
+          .contains("50 Nm", "Approved by Ben")
+          .doesNotContain("99 Nm", "CHANGED", "Unsigned");
+      postAs(peer, publisher, "/releases", body.formatted("B", "0123456789abcdef"))
+          .assertError(409, "stale_check", "0123456789abcdef");
+    }
+  }
+
+  @Test
+  void signatureKeepsTheNameUnderWhichItWasMade() throws Exception {
+    approveSection("root");
+    changeApprover("'name':'Di'");
+    issueRelease(peer, publisher, "A");
+
+    assertThat(exportRelease("A")).contains("Approved by Ben").doesNotContain("by Di");
+    assertThat(listAuditLines("decision"))
+        .map(line -> line.get("author").asText())
+        .containsOnly("Ben");
+  }
+
+  @Test
+  void formerNameIsAvailableOnlyToItsPerson() throws Exception {
+    changeApprover("'name':'Di'");
+
+    postAs(peer, publisher, "/people", "{" + SIGNED + ",'name':'ben','roles':['approver']}")
+        .assertError(409, "access_refused", approverCode.get("person").asText());
+    changeApprover("'name':'Ben'");
+  }
+
+  private List<JsonNode> listAuditLines(String type) throws Exception {
+    return peer.sendGet("/audit")
+        .body()
+        .lines()
+        .map(PeerFixture::parseJson)
+        .filter(line -> line.get("type").asText().equals(type))
+        .toList();
   }
 
   private static String issueRelease(PeerFixture target, String token, String name)

@@ -14,6 +14,7 @@ import keel.peer.api.admin.MetricsResource;
 import keel.peer.api.admin.NetworkResource;
 import keel.peer.api.admin.StatusResource;
 import keel.peer.api.context.ApiContext;
+import keel.peer.api.context.CheckedStates;
 import keel.peer.api.control.ControlApi;
 import keel.peer.api.edit.BlobResource;
 import keel.peer.api.edit.EditSubmissionResource;
@@ -85,9 +86,10 @@ public final class Api {
     router.addRoute(POST, "/exchange/imports", files::startImport);
     router.addRoute(GET, "/exchange/jobs/{id}", files::sendJob);
     ReviewApi.addRoutes(router, context, queries, new DataDirectory(dataDirectory));
-    ReleaseApi.addRoutes(router, context, queries, new DataDirectory(dataDirectory));
+    CheckedStates checkedStates = new CheckedStates(context.network());
+    ReleaseApi.addRoutes(router, context, queries, checkedStates, new DataDirectory(dataDirectory));
     PeopleApi.addRoutes(router, context, new DataDirectory(dataDirectory));
-    ControlApi.addRoutes(router, context, queries, new DataDirectory(dataDirectory));
+    ControlApi.addRoutes(router, context, queries, checkedStates, new DataDirectory(dataDirectory));
     EditorApi.addRoutes(router, context, queries);
     return router;
   }

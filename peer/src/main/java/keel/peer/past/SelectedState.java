@@ -6,9 +6,9 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.util.Locale;
-import keel.core.Attribution;
 import keel.core.Release;
 import keel.core.document.DocumentSnapshot;
+import keel.peer.people.SignedReleases;
 import keel.storage.past.PastState;
 import org.jspecify.annotations.Nullable;
 
@@ -34,16 +34,16 @@ public record SelectedState(
 
   private static final String AMBIGUITY_NOTICE = " (uncertain: the computers’ clocks disagree)";
 
-  static SelectedState fromRelease(PastState source, Release release, String warning) {
+  static SelectedState fromRelease(PastState source, Release release, SignedReleases releases) {
     String time =
         TIME_FORMAT.format(Instant.ofEpochMilli(release.timeMillis()).atOffset(ZoneOffset.UTC));
-    String name = Attribution.parse(release.encodedAuthor()).formatName();
+    String name = releases.formatIssuer(release);
     String issuer = name.isEmpty() ? "" : " by " + name;
     return new SelectedState(
         source.createSnapshot(),
         source,
         release.name(),
-        warning + release.name() + ", issued " + time + issuer,
+        releases.formatWarning(release) + release.name() + ", issued " + time + issuer,
         /* isAmbiguous= */ false);
   }
 

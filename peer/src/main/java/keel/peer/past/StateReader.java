@@ -86,8 +86,7 @@ public abstract class StateReader {
         SignedReleases releases =
             new SignedReleases(history.present().getReleases(), readPeople(history.present()));
         Release release = releases.getRelease(reference);
-        yield SelectedState.fromRelease(
-            openRelease(release, history), release, releases.formatWarning(release));
+        yield SelectedState.fromRelease(openRelease(release, history), release, releases);
       }
       case StateSelector.Dated(OffsetDateTime time) ->
           time.toInstant().isAfter(Instant.now()) ? openPresent(history) : openDated(time, history);

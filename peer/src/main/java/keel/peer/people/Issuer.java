@@ -191,7 +191,7 @@ public final class Issuer {
                             && scope.containsAll(each.getGrant().scope())));
   }
 
-  /** Returns the normalized {@code name} unless it is malformed or someone else has it. */
+  /** Returns the normalized {@code name} unless it is malformed or someone else has or had it. */
   private String checkName(Person person, String name) throws AccessException {
     String normalized = PersonNames.normalizeName(name);
     if (normalized.isEmpty()
@@ -205,7 +205,8 @@ public final class Issuer {
     for (Person other : people.listPeople()) {
       if (!normalized.equals(person.name())
           && !other.id().equals(person.id())
-          && PersonNames.areConfusable(other.name(), normalized)) {
+          && people.listNames(other.id()).stream()
+              .anyMatch(each -> PersonNames.areConfusable(each, normalized))) {
         throw new AccessException(
             "name \""
                 + normalized
@@ -213,7 +214,7 @@ public final class Issuer {
                 + other.id()
                 + " (\""
                 + other.name()
-                + "\"), or looks like it; choose another, or issue a new code for that person");
+                + "\"), now or formerly, or looks like it; choose another, or issue a new code for that person");
       }
     }
     return normalized;

@@ -179,7 +179,14 @@ public final class People {
     Attribution attribution = Attribution.parse(encodedAuthor);
     Statement key =
         attribution.keyId() == null ? null : statementsByShortId.get(attribution.keyId());
-    return attribution.formatLabel(/* isKeyValid= */ key != null && isValid(key));
+    return attribution.formatLabel(
+        /* isKeyValid= */ key != null && isValid(key), /* hasPeople= */ hasGrants());
+  }
+
+  /** Returns whether {@code query} is the name or the label of {@code encodedAuthor}. */
+  public boolean matchesAuthor(String encodedAuthor, String query) {
+    return query.equalsIgnoreCase(Attribution.parse(encodedAuthor).name())
+        || query.equalsIgnoreCase(formatAuthor(encodedAuthor));
   }
 
   /** Returns the id of the person whom {@code encodedAuthor} verifies, or null. */
@@ -271,10 +278,29 @@ public final class People {
         credentialId, listValidIds(each -> each.signerId().equals(credentialId)));
   }
 
-  /** Returns the name of {@link #findIssuer}, or "". */
+  /**
+   * Returns the signer's name in the grants that the authentic {@code statement} names, which no
+   * rename changes. A code names no grant and has its person's present name; an administrator has
+   * "".
+   */
   public String getIssuerName(Statement statement) {
     Person issuer = findIssuer(statement);
-    return issuer == null ? "" : issuer.name();
+    return issuer == null
+        ? ""
+        : listGrants(issuer.id())
+            .filter(each -> statement.grantIds().contains(each.id()))
+            .max(CHRONOLOGICAL_ORDER)
+            .map(each -> each.getGrant().name())
+            .orElse(issuer.name());
+  }
+
+  /** Returns the present and former names of a person. */
+  List<String> listNames(String personId) {
+    return listGrants(personId)
+        .filter(this::isAuthentic)
+        .map(each -> each.getGrant().name())
+        .distinct()
+        .toList();
   }
 
   /** Returns the person who signed the authentic {@code statement}; null for an administrator. */

@@ -2,6 +2,7 @@ package keel.peer.people;
 
 import java.util.List;
 import java.util.stream.Stream;
+import keel.core.Attribution;
 import keel.core.Release;
 import keel.core.history.Releases;
 import org.jspecify.annotations.Nullable;
@@ -10,13 +11,21 @@ import org.jspecify.annotations.Nullable;
 public record SignedReleases(Releases releases, People people) {
   /** Returns null unless {@code release} has a valid signature. */
   public @Nullable Statement findSignature(Release release) {
+    return listSignatures(release).stream().filter(people::isValid).findFirst().orElse(null);
+  }
+
+  /** Returns the signatures of {@code release}, valid or not. */
+  public List<Statement> listSignatures(Release release) {
     Claim expected =
         new Claim.ReleaseSignature(
             release.name(), release.timeMillis(), release.versionDigest(), release.sha256());
-    return people.listStatements(expected::equals).stream()
-        .filter(people::isValid)
-        .findFirst()
-        .orElse(null);
+    return people.listStatements(expected::equals);
+  }
+
+  /** Returns the author of {@code release} as the caption of an export names them. */
+  public String formatIssuer(Release release) {
+    Attribution author = Attribution.parse(release.encodedAuthor());
+    return author.keyId() == null ? people.formatAuthor(release.encodedAuthor()) : author.name();
   }
 
   /** Returns the first valid withdrawal of {@code release}, or null. */

@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.List;
 import keel.core.Id;
+import keel.core.Release;
 import keel.core.document.DocumentSnapshot;
 import keel.core.history.EditSubjects;
 import keel.formats.approval.SectionReader;
@@ -18,6 +19,7 @@ import keel.peer.control.Decision;
 import keel.peer.http.JsonFields;
 import keel.peer.people.Claim;
 import keel.peer.people.People;
+import keel.peer.people.SignedReleases;
 import keel.peer.people.Statement;
 import keel.storage.past.History;
 
@@ -46,6 +48,7 @@ public final class AuditExport {
             json.writeBooleanField("hasAllEdits", !history.hasGap());
           });
       people.listStatements(_ -> true).forEach(this::writeStatement);
+      writeUnsignedReleases(snapshot);
       writeDecisions(snapshot);
       writeEdits(snapshot);
     } catch (UncheckedIOException e) {
@@ -99,6 +102,24 @@ public final class AuditExport {
                 json.writeStringField("reason", withdrawal.reason());
               });
       case Claim.Decisions _ -> {}
+    }
+  }
+
+  private void writeUnsignedReleases(DocumentSnapshot snapshot) {
+    SignedReleases releases = new SignedReleases(snapshot.getReleases(), people);
+    for (Release release : snapshot.getReleases().listAll()) {
+      if (releases.listSignatures(release).isEmpty()) {
+        writeLine(
+            "release",
+            json -> {
+              json.writeStringField("id", release.id().toString());
+              json.writeStringField("author", people.formatAuthor(release.encodedAuthor()));
+              json.writeStringField("time", Instant.ofEpochMilli(release.timeMillis()).toString());
+              json.writeStringField("signature", "none");
+              json.writeStringField("name", release.name());
+              json.writeStringField("sha256", release.sha256());
+            });
+      }
     }
   }
 

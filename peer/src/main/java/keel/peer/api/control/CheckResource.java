@@ -9,6 +9,7 @@ import keel.core.document.DocumentSnapshot;
 import keel.formats.ExportFormat;
 import keel.formats.approval.SectionReader;
 import keel.peer.api.context.ApiContext;
+import keel.peer.api.context.CheckedStates;
 import keel.peer.api.context.RequestIds;
 import keel.peer.api.editor.Locator;
 import keel.peer.api.presentation.PresentationQueries;
@@ -17,13 +18,14 @@ import keel.peer.http.ReplyStream;
 import keel.peer.people.People;
 
 /** The requests that read the whole manual. */
-record CheckResource(ApiContext context, PresentationQueries queries) {
+record CheckResource(ApiContext context, PresentationQueries queries, CheckedStates checkedStates) {
   /** Further referrers are only counted. */
   private static final int MAX_REFERRER_COUNT = 100;
 
   void sendCheck(Exchange exchange) {
     People people = context.authorizer().getPeople();
     CompletableFuture<List<String>> blobs = context.blobs().listHashes();
+    String version = checkedStates.retainState(context.pastStates().captureHistory());
     context
         .pastStates()
         .runQuery(
@@ -31,7 +33,10 @@ record CheckResource(ApiContext context, PresentationQueries queries) {
             history -> {
               ReleaseCheck check = new ReleaseCheck(history, people, Set.copyOf(blobs.join()));
               exchange.sendJson(
-                  json -> check.writeFields(json, queries.createPresenter(history.present())));
+                  json -> {
+                    json.writeStringField("version", version);
+                    check.writeFields(json, queries.createPresenter(history.present()));
+                  });
             });
   }
 

@@ -5,6 +5,7 @@ import static io.netty.handler.codec.http.HttpMethod.POST;
 
 import java.util.function.UnaryOperator;
 import keel.peer.api.context.ApiContext;
+import keel.peer.api.context.CheckedStates;
 import keel.peer.api.edit.KeyedEdits;
 import keel.peer.api.presentation.PresentationQueries;
 import keel.peer.api.recovery.MemoryAreaRetry;
@@ -19,7 +20,11 @@ public final class ControlApi {
 
   /** Creates the resources; call it on the event loop. */
   public static void addRoutes(
-      Router router, ApiContext context, PresentationQueries queries, DataDirectory directory) {
+      Router router,
+      ApiContext context,
+      PresentationQueries queries,
+      CheckedStates checkedStates,
+      DataDirectory directory) {
     UnaryOperator<Handler> withRetry = handler -> new MemoryAreaRetry(context.replica(), handler);
     router.addRoute(GET, "/comments", new CommentListResource(context, queries));
     KeyedEdits edits = new KeyedEdits(context.replica());
@@ -36,7 +41,7 @@ public final class ControlApi {
     DecisionResource decisions = new DecisionResource(context, edits, new KeyFiles(directory));
     router.addRoute(POST, "/nodes/{id}/approval-requests", decisions::requestApproval);
     router.addRoute(POST, "/nodes/{id}/decisions", withRetry.apply(decisions::recordDecision));
-    CheckResource checks = new CheckResource(context, queries);
+    CheckResource checks = new CheckResource(context, queries, checkedStates);
     router.addRoute(GET, "/check", withRetry.apply(checks::sendCheck));
     router.addRoute(GET, "/audit", withRetry.apply(checks::sendAudit));
     router.addRoute(GET, "/nodes/{id}/referrers", checks::listReferrers);

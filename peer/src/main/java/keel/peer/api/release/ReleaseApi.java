@@ -4,6 +4,7 @@ import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.POST;
 
 import keel.peer.api.context.ApiContext;
+import keel.peer.api.context.CheckedStates;
 import keel.peer.api.presentation.PresentationQueries;
 import keel.peer.api.recovery.MemoryAreaRetry;
 import keel.peer.http.Router;
@@ -16,8 +17,12 @@ public final class ReleaseApi {
 
   /** Creates the resources; call it on the event loop. */
   public static void addRoutes(
-      Router router, ApiContext context, PresentationQueries queries, DataDirectory directory) {
-    ReleaseResource releases = new ReleaseResource(context, new KeyFiles(directory));
+      Router router,
+      ApiContext context,
+      PresentationQueries queries,
+      CheckedStates checkedStates,
+      DataDirectory directory) {
+    ReleaseResource releases = new ReleaseResource(context, checkedStates, new KeyFiles(directory));
     router.addRoute(
         POST, "/releases", new MemoryAreaRetry(context.replica(), releases::issueRelease));
     router.addRoute(POST, "/release-withdrawals", releases::withdrawRelease);

@@ -15,6 +15,7 @@ import keel.formats.json.JsonReader;
 import keel.formats.jsonl.NodeJson;
 import keel.peer.api.context.ApiContext;
 import keel.peer.api.context.Authorizer;
+import keel.peer.api.context.CheckedStates;
 import keel.peer.api.context.RequestBody;
 import keel.peer.api.edit.EditSubmissionResource;
 import keel.peer.api.edit.KeyedEdits;
@@ -37,9 +38,11 @@ final class ReleaseResource {
 
   private final ApiContext context;
 
+  private final CheckedStates checkedStates;
   private final KeyFiles keyFiles;
 
-  ReleaseResource(ApiContext context, KeyFiles keyFiles) {
+  ReleaseResource(ApiContext context, CheckedStates checkedStates, KeyFiles keyFiles) {
+    this.checkedStates = checkedStates;
     this.keyFiles = keyFiles;
     this.context = context;
   }
@@ -54,9 +57,12 @@ final class ReleaseResource {
                 json -> ReleaseJson.writeList(json, context.pastStates(), history, people)));
   }
 
-  /** Releases the state at the time of the request. Editing goes on while a worker hashes it. */
+  /**
+   * Releases the checked state that the field {@code version} names, or else the state at the time
+   * of the request. Editing goes on while a worker hashes it.
+   */
   void issueRelease(Exchange exchange) throws IOException {
-    RequestBody request = new RequestBody(exchange, "name", "author", "passphrase");
+    RequestBody request = new RequestBody(exchange, "name", "author", "passphrase", "version");
     String key = EditSubmissionResource.getIdempotencyKey(exchange);
     CompletableFuture<EditReceipt> first = key == null ? null : context.replica().findReceipt(key);
     if (first != null) {
@@ -70,16 +76,9 @@ final class ReleaseResource {
     People people = context.authorizer().getPeople();
     Authorizer.Principal publisher =
         people.hasGrants() ? context.authorizer().requireRole(exchange, Role.PUBLISHER) : null;
-    History history = context.pastStates().captureHistory();
-    DocumentSnapshot snapshot = history.present();
-    String name = snapshot.getReleases().checkNewName(request.getValue("name"));
-    if (!history.isComplete()) {
-      // Other peers rebuild the state from its edits, and this one may lack the effect of some.
-      throw new HttpException(
-          HttpResponseStatus.SERVICE_UNAVAILABLE,
-          HttpException.ARCHIVE_UNAVAILABLE,
-          "this peer has not finished joining, so it cannot issue a release; retry later");
-    }
+    History current = context.pastStates().captureHistory();
+    String name = current.present().getReleases().checkNewName(request.getValue("name"));
+    requireComplete(current);
     long timeMillis = System.currentTimeMillis();
     exchange.runStepOn(
         context.streamWorker(),
@@ -88,6 +87,10 @@ final class ReleaseResource {
               publisher == null
                   ? null
                   : publisher.unlockSigner(people, keyFiles, request.getValue("passphrase"));
+          String version = request.findValue("version");
+          History history = version == null ? current : checkedStates.takeState(version, current);
+          requireComplete(history);
+          DocumentSnapshot snapshot = history.present();
           ReleasedContent content = snapshot.deriveReleasedContent();
           snapshot.setReleasedContent(content);
           String sha256 = Formats.hashManual(snapshot);
@@ -114,6 +117,16 @@ final class ReleaseResource {
                   exchange.sendJsonWhenDone(
                       context.replica().submitEdit(author, operations, key), this::encodeReply));
         });
+  }
+
+  private static void requireComplete(History history) {
+    if (!history.isComplete()) {
+      // Other peers rebuild the state from its edits, and this one may lack the effect of some.
+      throw new HttpException(
+          HttpResponseStatus.SERVICE_UNAVAILABLE,
+          HttpException.ARCHIVE_UNAVAILABLE,
+          "this peer has not finished joining, so it cannot issue a release; retry later");
+    }
   }
 
   /** A retry gets 409 {@code unchanged} unless it has the first request's idempotency key. */

@@ -301,8 +301,8 @@ final class ConflictResource {
         return false;
       }
       if (author == null
-          || people.formatAuthors(ranked.encodedAuthors()).stream()
-              .anyMatch(author::equalsIgnoreCase)) {
+          || ranked.encodedAuthors().stream()
+              .anyMatch(each -> people.matchesAuthor(each, author))) {
         return true;
       }
       isExact &= ranked.hasAllAuthors();

@@ -60,9 +60,7 @@ record EditFilter(
     return edit ->
         sinceMillis <= edit.wallClockMillis()
             && edit.wallClockMillis() < untilMillis
-            && (author == null
-                || author.equalsIgnoreCase(edit.getAttribution().name())
-                || author.equalsIgnoreCase(people.formatAuthor(edit.getEncodedAuthor())))
+            && (author == null || people.matchesAuthor(edit.getEncodedAuthor(), author))
             && snapshot.getVersion().contains(edit.getId())
             && !subjects.isCreation(edit)
             && (isWholeManual
