@@ -11,6 +11,7 @@ import keel.peer.control.SignatureCheck;
 import keel.peer.link.DeviceKey;
 import keel.peer.link.NettyTransport;
 import keel.peer.past.StateReader;
+import keel.peer.people.KeyFiles;
 import keel.storage.VerificationReport;
 import keel.storage.blob.BlobStore;
 import keel.storage.directory.DataDirectory;
@@ -38,6 +39,15 @@ final class VerifyCommand implements Callable<Integer> {
     List<String> problems = new ArrayList<>(report.problems());
     problems.addAll(new BlobStore(data.directory).verifyBlobs());
     problems.addAll(verifySideFiles(data.directory, report));
+    problems.addAll(new KeyFiles(directory).verifyFiles());
+    if (report.problems().isEmpty()) {
+      problems.addAll(directory.verifyMirrors());
+    }
+    if (!report.hasHistoryGap()) {
+      for (String problem : StateReader.createReadOnly(data.directory).verifyReleases()) {
+        System.err.println("note: " + problem + "; it is a cache, which the history rebuilds");
+      }
+    }
     String keyDamage =
         DeviceKey.findDamage(data.directory.resolve(NettyTransport.DEVICE_KEY_FILE_NAME));
     if (keyDamage != null) {
@@ -60,7 +70,11 @@ final class VerifyCommand implements Callable<Integer> {
     List<String> problems =
         new ArrayList<>(StoredAccess.verifyFiles(new DataDirectory(dataDirectory)));
     if (report.hasHistoryGap()) {
-      problems.addAll(StateReader.createReadOnly(dataDirectory).verifyReleases());
+      for (String problem : StateReader.createReadOnly(dataDirectory).verifyReleases()) {
+        problems.add(
+            problem
+                + "; it may be the only copy of a release, and a running peer corrects it if it can");
+      }
     }
     return problems;
   }

@@ -126,10 +126,6 @@ public abstract class StateReader {
         .map(cache::findDamage)
         .filter(Objects::nonNull)
         .distinct()
-        .map(
-            problem ->
-                problem
-                    + "; it may be the only copy of a release, and a running peer corrects it if it can")
         .toList();
   }
 

@@ -3,6 +3,8 @@ package keel.peer.people;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
 import java.text.Normalizer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
@@ -94,6 +96,26 @@ public final class KeyFiles {
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("the Java runtime lacks PBKDF2 or AES-GCM", e);
     }
+  }
+
+  /** Returns a message for each key file whose checksum is wrong. It needs no passphrase. */
+  public List<String> verifyFiles() {
+    List<String> problems = new ArrayList<>();
+    for (String name : directory.listSideFiles(NAME_PATTERN)) {
+      byte[] file = directory.readSideFile(name);
+      try {
+        if (file != null) {
+          var _ = Encodings.removeChecksum(file);
+        }
+      } catch (MalformedDataException e) {
+        problems.add(
+            name
+                + " is corrupt: "
+                + e.getMessage()
+                + "; delete it, and its person enrols again with their code");
+      }
+    }
+    return problems;
   }
 
   public void deleteKey(UUID credentialId) {

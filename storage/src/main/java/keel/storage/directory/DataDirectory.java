@@ -395,6 +395,11 @@ public final class DataDirectory {
     return report;
   }
 
+  /** See {@link LogRestorer#listDamagedMirrors}. */
+  public List<String> verifyMirrors() {
+    return Failures.call(new LogRestorer(view, requireManifest().deviceId())::listDamagedMirrors);
+  }
+
   /**
    * Makes the empty directory {@code target} a verified copy of the manual and of those of {@code
    * sideFileNames} that exist, with a new device id. The peer may be running.

@@ -1,7 +1,9 @@
 package keel.storage.recovery;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import keel.storage.StorageException;
 import keel.storage.archive.ArchiveSegment;
 import keel.storage.disk.Disk;
@@ -45,6 +47,41 @@ public record LogRestorer(Disk disk, int deviceId) {
             "it lacks records of its mirror, after damage or because two copies of the directory were mixed; start the peer, which restores them");
       }
     }
+  }
+
+  /**
+   * Returns a message for each mirror that is not a prefix of its log, apart from trailing zeros.
+   * The logs must be intact. The peer may be running.
+   */
+  public List<String> listDamagedMirrors() throws IOException {
+    List<String> problems = new ArrayList<>();
+    for (FileNames.Numbered mirror : FileNames.listNumbered(disk, FileNames.Kind.MIRROR)) {
+      int offset = findMirrorMismatch(mirror);
+      // A read that overlaps a write can see a gap; real damage repeats.
+      if (offset >= 0 && offset == findMirrorMismatch(mirror)) {
+        problems.add(
+            "%s is corrupt: it differs from its log at offset %d; the next start rewrites it"
+                .formatted(mirror, offset));
+      }
+    }
+    return problems;
+  }
+
+  /**
+   * Returns -1 if there is none. The mirror is read first, since the log gets each record first.
+   */
+  private int findMirrorMismatch(FileNames.Numbered mirror) throws IOException {
+    byte[] mirrored = DiskFiles.readFileIfPresent(disk, mirror.toString());
+    byte[] logged =
+        DiskFiles.readFileIfPresent(disk, FileNames.format(FileNames.Kind.LOG, mirror.number()));
+    if (mirrored == null || logged == null) {
+      return -1;
+    }
+    int length = mirrored.length;
+    while (length > 0 && mirrored[length - 1] == 0) {
+      length--;
+    }
+    return Arrays.mismatch(mirrored, 0, length, logged, 0, Math.min(length, logged.length));
   }
 
   private boolean isArchived(LogFormat log) throws IOException {

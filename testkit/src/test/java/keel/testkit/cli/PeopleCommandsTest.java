@@ -5,9 +5,11 @@ import static keel.testkit.cli.Workspace.assertFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import keel.testkit.process.CommandResult;
 import keel.testkit.process.Launcher;
 import keel.testkit.process.PeerProcess;
 import org.junit.jupiter.api.Test;
@@ -65,7 +67,26 @@ class PeopleCommandsTest extends ProcessFixture {
     assertThat(KEEL.runCommand("check", "--data", data).output())
         .startsWith("unapproved section: 1");
     runAs("", "verify");
+    assertFailure(verifyWithFlippedBit(data, "person-key.*"), 1, "enrols again");
+    assertFailure(verifyWithFlippedBit(data, "*.mirror"), 1, ".mirror is corrupt");
+    assertThat(verifyWithFlippedBit(data.resolve("states"), "release-*.state"))
+        .satisfies(result -> assertThat(result.requireSuccess()).contains("is valid"))
+        .satisfies(result -> assertThat(result.errorOutput()).contains("note: in states, "));
     assertFailure(KEEL.runCommand("import", "--data", data, manual), 1, "signed-in author");
+  }
+
+  /** Runs {@code verify} while the first file that matches {@code glob} is damaged. */
+  private CommandResult verifyWithFlippedBit(Path parent, String glob) throws Exception {
+    try (DirectoryStream<Path> matches = Files.newDirectoryStream(parent, glob)) {
+      Path file = matches.iterator().next();
+      byte[] original = Files.readAllBytes(file);
+      byte[] damaged = original.clone();
+      damaged[40] ^= 1;
+      Files.write(file, damaged);
+      CommandResult result = KEEL.runCommand("verify", "--data", data);
+      Files.write(file, original);
+      return result;
+    }
   }
 
   private String runAs(String token, Object... arguments) throws Exception {
