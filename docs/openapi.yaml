@@ -331,9 +331,9 @@ paths:
   /api/v1/releases:
     post:
       operationId: issueRelease
-      summary: Name the manual as this peer shows it now, permanently
+      summary: Name the manual permanently, as this peer shows it now or as a check saw it
       description: >-
-        The case of a name is ignored. A name that is taken is 409 `release_exists`.
+        The case of a name is ignored. A name that is taken is 409 `release_exists`, and an expired `version` is 409 `stale_check`.
       parameters:
         - { $ref: "#/components/parameters/IdempotencyKey" }
       requestBody:
@@ -1523,6 +1523,7 @@ components:
         name: { type: string, minLength: 1, maxLength: 100 }
         author: { type: string }
         passphrase: { type: string, description: "The publisher's, in a manual with people" }
+        version: { type: string, description: "That of a check, whose state is then released" }
     Release:
       type: object
       required: [id, name, author, timeMillis, version, sha256, conflictCount]
@@ -2245,8 +2246,10 @@ components:
         items: { type: array, items: { $ref: "#/components/schemas/Finding" }, description: The first 200 }
     Check:
       type: object
-      required: [groups]
-      properties: { groups: { type: array, items: { $ref: "#/components/schemas/FindingGroup" } } }
+      required: [version, groups]
+      properties:
+        version: { type: string, description: "The checked state, which a release can name for 10 minutes" }
+        groups: { type: array, items: { $ref: "#/components/schemas/FindingGroup" } }
     Referrers:
       type: object
       required: [items, totalCount]

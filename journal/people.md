@@ -37,6 +37,16 @@ A test with two peers and a partition found them. Four had one cause: an invalid
 Comments and approvals can be further kinds of `Claim`, stored with their section: authenticity and validity look up only a statement's signer and grants,
 so they apply to a statement outside the set. A cancellation or demotion must then also retain those statements.
 
+## Borrowed names
+
+| Wrong answer | Remedy | Rejected |
+| --- | --- | --- |
+| A publisher renamed Ben, gave Cy his name and released. The release printed Cy's earlier approval as Ben's, since a signature showed its signer's present name. | It shows the name in the grants that it names, which the signer has signed. A former name is refused for another person, or the same swap would work before the approval. | The first alone makes a borrowed name permanent. The second alone misses two separated publishers. The price: a new colleague with a leaver's name needs an initial. |
+| A directory from before the first person edited as "Ada Berg (verifіed on …)", with a Cyrillic і. Only names that contained "(verified" were labelled. | With people, every name without a valid key is labelled, in release captions too. The filter of conflicts by author now also matches the bare name. | Confusable skeletons still miss "(checked on …)". |
+| Once the signed release was withdrawn, visitors opened on that directory's unsigned release. | They open on a signed release or on the draft. | Accepting an unsigned one until the first signed one leaves the same gap before it. The price: after the first person, visitors see the draft until a release is signed. |
+| The audit listed signatures, and so no release that had none. | Such a release has a line with `signature: none`. | |
+| `verify` passed with a damaged key file, log mirror or stored release. | The first two fail it, as a damaged spare does. A mirror must be a prefix of its log, apart from trailing zeros. A release that the history can rebuild gets a note. | Parsing the mirror alone takes damage in its last record for a torn write. |
+
 ## Cost
 
 Two peers with the same manual of about 3,300 nodes on one busy machine, 3,000 sequential one-character saves a run, alternating, after one warm-up run each.
