@@ -29,6 +29,7 @@ No rejected option was built; the reasons against them are reasoned, not measure
 | A proposal replaced its whole quote with plain text, so 10³ became 103. | Equal words at the ends of a marked quote stay. A mark over all the rest is kept, and any other mark or object refuses it. | Trimming characters turns "open" → "not open" into an insertion, which two peers could both apply. |
 | The conditions around an inherited warning were printed but not hashed. | They are lines of the subsection. Other sections keep their hashes. | Hashing the enclosing nodes would outdate approvals for text that is not printed. |
 | A rejection of other content superseded the rejection that blocked a concurrent approval. | Only an approval, or a rejection of the same content, supersedes a rejection. | Also superseding the blocked approval fails if it arrives after the second rejection. |
+| An edit from 50 to 99 Nm arrived while a release was being confirmed, and was signed unseen. | The check returns its version and retains that state for 10 minutes, and the release names it. The dialog still checks and asks again if the conflict count has risen. | Refusing a changed version allows no release under continuous edits. Comparing the findings misses an edit in a section that is already listed. |
 | A picture that the approver's peer lacked could be approved. | Signing needs its blob. The status does not, so peers agree on it. | |
 | A referenced title with an open conflict was printed as approved. | While a value conflict is open, a section is read again with the export's conflict notes, and must be equal. That second reading was not timed. | Checking link targets misses a title in a child node, and counts conflicts that are not printed. |
 | A footnote changed from 10 to 99 bar, and a section that refers to it stayed approved: its line had only "[1]" and the id of the footnote's paragraph. | A link carries the footnote that it names, whose text and markup join the referring line, and so an inherited warning too. | Hashing the footnote's paragraph would outdate the approval for words outside the footnote. |
