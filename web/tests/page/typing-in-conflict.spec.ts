@@ -1,6 +1,6 @@
 /** Keys of a user whose latest text is a side of a conflict, or could become one. */
 import { SKIPPED_UNDO_NOTICE } from "../../src/common/page-contract";
-import { expect } from "../support/fixtures";
+import { expect, waitUntilSaved } from "../support/fixtures";
 import { expectTexts, readTexts } from "./support";
 import { test } from "./two-typists";
 
@@ -112,4 +112,55 @@ test("Backspace corrects a word that a colleague's Enter has hidden", async ({
     expect([...(await ann.listSides()), ...(await readTexts(ann.page))]).toContain(`48 ${text}`);
   }
   expect(await ann.listSides()).toHaveLength(2);
+});
+
+test("a first key does not extend a colleague's number that hides the text before the caret", async ({
+  openRemoteTypists,
+  typistLinks,
+}) => {
+  const [ann, bo] = await openRemoteTypists("50 bar");
+  for (const typist of [ann, bo]) await typist.selectText("|50 bar");
+  const resumeCallbacks = typistLinks.map((link) => link.pauseDelivery());
+  await ann.page.keyboard.type("M8 ");
+  await waitUntilSaved(ann.page);
+  await ann.page.keyboard.press("ArrowLeft");
+  await ann.page.keyboard.press("ArrowRight");
+  for (const key of "48000") {
+    await bo.page.keyboard.type(key);
+    await waitUntilSaved(bo.page);
+  }
+  for (const resumeDelivery of resumeCallbacks) resumeDelivery();
+  await expectTexts(ann.page, ["4800050 bar"]);
+
+  await ann.typeText("12 ");
+
+  expect((await ann.listSides()).toSorted()).toEqual(["4800050 bar", "M8 12 50 bar"]);
+});
+
+test("a key continues a first key that the undo of an Enter has revealed", async ({
+  openRemoteTypists,
+  pressConcurrentKeys,
+}) => {
+  const [ann, bo] = await openRemoteTypists("50 bar", "60 bar");
+
+  // The order of the site ids decides whether the undo reveals the key, so each typist splits once.
+  for (const [text, typist, splitter] of [
+    ["50 bar", ann, bo],
+    ["60 bar", bo, ann],
+  ] as const) {
+    await splitter.selectText(`|${text}`);
+    await splitter.typeText("125 ");
+    await typist.selectText(`|125 ${text}`);
+    await pressConcurrentKeys([typist, "4"], [splitter, "Enter"]);
+    await expect
+      .poll(() => readTexts(typist.page))
+      .toContainEqual(expect.stringMatching(`^4?${text}$`));
+    await typist.typeText("7");
+    await pressConcurrentKeys([splitter, "Control+z"], [typist, "Backspace"]);
+    await expect.poll(() => readTexts(typist.page)).not.toContain(text);
+
+    await typist.typeText("8 ");
+
+    expect([...(await ann.listSides()), ...(await readTexts(ann.page))]).toContain(`48 ${text}`);
+  }
 });

@@ -380,7 +380,7 @@ export class Draft {
     const origin =
       from === to
         ? ((previousLine && findUnsavedLineVersion(previousLine, this.getNode(node))) ??
-          findContestedOrigin(run, anchor, seen.text) ??
+          findContestedOrigin(run, anchor, this.getNode(node)) ??
           findHiddenVersion(run, this.model, this.getNode(node), to))
         : undefined;
     const lineStart = to === 0 ? 0 : (origin?.anchor.offset ?? to);

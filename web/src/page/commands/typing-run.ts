@@ -135,19 +135,28 @@ function isExpired({ changeMillis, origin }: TypingRun): boolean {
   );
 }
 
-/** Returns the position of `caret` in a changed page: after its own key, if that is shown again. */
-export function findCaretPosition(
+/** Returns the position after the latest key of `run`, if `model` shows that hidden key again. */
+export function findRevealedKey(
   run: TypingRun | null,
-  session: PageSession,
+  model: PageModel,
   caret: Position,
-): Position {
-  const { model, remoteKeys } = session;
+): Position | undefined {
   const node = model.nodes.get(caret.node)!;
   // A colleague's split can end the conflict, and move that key into the next node.
   for (const holder of run?.wasHidden ? [node, getSibling(model, node, 1)] : []) {
     const offset = holder?.state === node.state ? findOwnOffset(run!, holder) : undefined;
     if (offset !== undefined) return { ...caret, node: holder!.id, offset };
   }
+  return undefined;
+}
+
+/** Returns the position of `caret` in a changed page, behind the rest of a word that it has divided. */
+export function findCaretPosition(
+  run: TypingRun | null,
+  { model, remoteKeys }: PageSession,
+  caret: Position,
+): Position {
+  const node = model.nodes.get(caret.node)!;
   const offset = remoteKeys.skipContinuedWord(node, caret.offset);
   const isTyping = run !== null && !run.origin;
   return { ...caret, offset: isTyping ? offset : remoteKeys.skipRevealedWordPart(node, offset) };
@@ -187,7 +196,7 @@ export function renewRun(run: TypingRun, session: PageSession, anchor: Anchor): 
   });
   if (isExpired(run)) return restartRun();
   if (!run.origin) return { ...run, wasHidden };
-  if (!node || !findContestedOrigin(run, anchor, node.text)) return restartRun();
+  if (!node || !findContestedOrigin(run, anchor, node)) return restartRun();
   const isTyping = session.remoteKeys.hasLatest(node, anchor.offset);
   return { ...run, changeMillis: isTyping ? Date.now() : (run.changeMillis ?? Date.now()) };
 }
@@ -208,20 +217,29 @@ export function startRun(session: PageSession, anchor: Anchor): TypingRun {
   return { cursor, isAtEnd, origin: { anchor: structuredClone(anchor), seen, revision } };
 }
 
-/** Returns the origin of `run` if a colleague has since typed a word at its caret, now `anchor`. */
+/**
+ * Returns the origin of `run` if a colleague has since typed a word at its caret, now `anchor`, or
+ * if their side of a conflict has replaced the character before that caret.
+ */
 export function findContestedOrigin(
   run: TypingRun,
   anchor: Anchor,
-  text: string,
+  node: PageNode,
 ): TypingRun["origin"] {
   const placed = run.origin?.anchor;
-  const isContested =
-    placed?.node === anchor.node &&
+  if (placed?.node !== anchor.node) return undefined;
+  const { text } = node;
+  const lastCharacter = getLastCharacter(placed);
+  const precedesNewWord =
     isInsertionAt(anchor.offset, run.origin!.seen.text, text) &&
     /\S/.test(text.charAt(anchor.offset)) &&
-    hasSameCharacters(getLastCharacter(placed), getLastCharacter(anchor)) &&
+    hasSameCharacters(lastCharacter, getLastCharacter(anchor)) &&
     !hasSameCharacters(placed.right, anchor.right);
-  return isContested ? structuredClone(run.origin) : undefined;
+  const followsHiddenText =
+    lastCharacter.length > 0 &&
+    findRanges(node.runs, lastCharacter).length === 0 &&
+    hasTextConflict(node, anchor.offset);
+  return precedesNewWord || followsHiddenText ? structuredClone(run.origin) : undefined;
 }
 
 export function isAtPosition(position: Position, node: string, offset: number): boolean {

@@ -25,7 +25,8 @@ import {
 import type { Junctions } from "../commands/junctions";
 import { insertText } from "../commands/text-commands";
 import type { EditedValue } from "../commands/value-marks";
-import { findCaretPosition, renewRun, startRun, type TypingRun } from "../commands/typing-run";
+import { findCaretPosition, findRevealedKey, renewRun, startRun } from "../commands/typing-run";
+import type { TypingRun } from "../commands/typing-run";
 import { createAnchor, createTextPosition, isSameField } from "../model/anchors";
 import { resolveSelectionEnd, skipInsertedWordPart } from "../model/anchors";
 import type { AnchoredSelection, Field, Position } from "../model/anchors";
@@ -250,15 +251,20 @@ export class Editor {
     const anchor = resolveSelectionEnd(model, this.selection!, "anchor") ?? head;
     const run = this.caretRun?.selection === this.selection ? this.caretRun.run : null;
     const isRestored = this.selection === this.restoredSelection;
-    if (head.field === "text" && isSameField(anchor, head) && anchor.offset === head.offset) {
+    const isTextCaret =
+      head.field === "text" && isSameField(anchor, head) && anchor.offset === head.offset;
+    const revealedKey = isTextCaret ? findRevealedKey(run, model, head) : undefined;
+    if (isTextCaret) {
       const caret = isRestored
         ? { offset: skipInsertedWordPart(model, this.selection!.head, head) }
-        : findCaretPosition(run, this.session, head);
+        : (revealedKey ?? findCaretPosition(run, this.session, head));
       for (const end of [anchor, head]) Object.assign(end, caret);
     }
-    this.selection = isRestored
-      ? { anchor: createAnchor(model, anchor), head: createAnchor(model, head) }
-      : renewEnds(this.session, this.selection!, anchor, head);
+    // The user's own key before the caret is not a junction.
+    this.selection =
+      isRestored || revealedKey
+        ? { anchor: createAnchor(model, anchor), head: createAnchor(model, head) }
+        : renewEnds(this.session, this.selection!, anchor, head);
     this.caretRun = run && {
       selection: this.selection,
       run: renewRun(run, this.session, this.selection.head),
