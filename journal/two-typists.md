@@ -68,6 +68,21 @@ The sentence rule made the removal conflict with those keys. In a reduced case w
 With this change alone, seed 27 passed 18 of 18 runs, and undo seeds 7 to 26 and 28 to 46 passed once each. `two-typists.spec.ts` has the reduced case.
 Why the seed's runs differed was not traced; the order of the random site ids is the likely cause.
 
+## A caret beside a hidden side
+
+Undo seeds 74 and 77 ended in a listed conflict, with a divided word ("BY" and "dN") or a fused one ("BAjM"). Both failed 2 of 2 repeats.
+
+| Seed | Cause | Fix |
+| --- | --- | --- |
+| 74 | The page lists a conflict across a split only in the first part. Backspace in the second part therefore joined the two, instead of removing the hidden key. | `findHiddenVersion` also reads the first part. |
+| 74, other order of the site ids | The undo of that split revealed the hidden first key. The caret's anchor was still at offset 0, so the key counted as joined text and got a space: "B dN". | A caret that follows its revealed key gets a new anchor (`findRevealedKey`). |
+| 77, and 74 after that | An undo restored "AiM " and set the caret behind it. The colleague's concurrent "B" then hid it, and the caret resolved to behind "B". Only a run with a key had an own version. | For one second, the first key applies to the text in which the caret was set (`findContestedOrigin`). |
+
+The last cause needs no undo: an arrow key after "M8 " was enough to turn a colleague's 48000 into 4800012 (4 of 4 runs). Skipping the undo would therefore not have fixed it.
+Two options were rejected unbuilt. A caret at offset 0 puts the colleague's unfinished word into the user's side, and so does a space behind that word.
+
+With all three fixes, each seed passed 3 of 3 runs. `typing-in-conflict.spec.ts` has a reduced case for each cause. The second failed 3 of 3 runs without its fix alone.
+
 ## Open
 
 In the other two real-time failures, both users typed in one word, and one pressed Enter. A split stores the merge, so a word stayed unfinished or fused,
