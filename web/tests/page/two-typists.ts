@@ -6,7 +6,7 @@ import { SlowLink } from "../support/slow-link";
 import { OpenSection, test as base } from "./open-section";
 import { createManual, createParagraph, expectTexts, readTexts } from "./support";
 
-class Typist extends OpenSection {
+export class Typist extends OpenSection {
   constructor(
     page: Page,
     private readonly colleaguePage: Page,
