@@ -61,6 +61,25 @@ test("a second Backspace at a colleague's join deletes", async ({ openRemoteTypi
   await ann.expectExport("para:Set to 12 bar");
 });
 
+test("the undo of a Backspace at a colleague's join keeps earlier typing", async ({
+  openRemoteTypists,
+}) => {
+  const [ann, bo] = await openRemoteTypists("Set to ", " bar");
+  await ann.selectText("| bar");
+  await ann.typeText("125");
+  await ann.selectText("|125 bar");
+  await bo.selectText("Set to |");
+  await bo.page.keyboard.press("Delete");
+  await expectTexts(ann.page, ["Set to 125 bar"]);
+  await ann.page.keyboard.press("Backspace");
+
+  await ann.undoStep();
+  expect(await ann.readSectionText()).toBe("Set to 125 bar");
+  await ann.undoStep();
+
+  await ann.expectExport("para:Set to  bar");
+});
+
 test("Enter after a colleague's join keeps the order of the text", async ({
   openRemoteTypists,
 }) => {

@@ -181,6 +181,12 @@ export class Draft {
     this.session.addIntent({ ...change, group: (this.group ??= this.beginStep()) });
   }
 
+  /** Records an undo step for a key that changes nothing, so that its undo reverts no earlier step. */
+  addEmptyStep(): void {
+    this.group ??= this.beginStep();
+    this.setCaret(this.from);
+  }
+
   applyOperation(operation: NodeOperation): void {
     this.addChange({ kind: "operation", operation });
   }

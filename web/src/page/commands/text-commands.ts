@@ -55,7 +55,7 @@ export const deleteBackward: Command = (draft) => {
   if (!draft.isCollapsed || draft.isSelectionAltered) return void deleteSelection(draft, "delete");
   if (draft.removeHiddenKey()) return;
   // A colleague has just made the join that this key asks for.
-  if (draft.junctions.isAtStart) return draft.setCaret(draft.from);
+  if (draft.junctions.isAtStart) return draft.addEmptyStep();
   if (draft.from.offset > 0) return false;
   const field = draft.from;
   const previous = draft.fields[draft.indexOf(field) - 1];
@@ -70,7 +70,7 @@ export const deleteBackward: Command = (draft) => {
 /** The Delete key. */
 export const deleteForward: Command = (draft) => {
   if (!draft.isCollapsed || draft.isSelectionAltered) return void deleteSelection(draft, "delete");
-  if (draft.junctions.isAtEnd) return draft.setCaret(draft.from);
+  if (draft.junctions.isAtEnd) return draft.addEmptyStep();
   if (draft.from.offset < draft.getText(draft.from).length) return false;
   const next = draft.fields[draft.indexOf(draft.from) + 1];
   if (next && canJoin(draft, draft.from, next)) joinText(draft, draft.from, next);
