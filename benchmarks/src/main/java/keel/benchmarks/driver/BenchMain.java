@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import keel.testkit.network.ScheduledNetwork;
+import keel.testkit.network.TrafficMeter;
 import keel.testkit.workload.ManualGenerator;
 import keel.testkit.workload.ManualGenerator.Shape;
 import picocli.CommandLine;
@@ -88,6 +89,29 @@ public final class BenchMain {
       throws IOException, InterruptedException {
     Runtime.getRuntime().addShutdownHook(new Thread(BenchMain::removeFirewall));
     System.out.println("maximumHealDelayMs " + schedule.runFirewall(hosts).toMillis());
+  }
+
+  @Command(
+      name = "meter",
+      description = "Serves the count of the bytes that this machine receives from peers.")
+  void runMeter(
+      @Option(names = "--port", required = true, description = "The HTTP port, on all interfaces.")
+          int port,
+      @Option(
+              names = "--own-site",
+              required = true,
+              split = ",",
+              description = "The hosts of this site, this one included.")
+          List<Inet4Address> ownSiteHosts,
+      @Option(
+              names = "--other-sites",
+              required = true,
+              split = ",",
+              description = "The hosts of the other sites.")
+          List<Inet4Address> otherSiteHosts)
+      throws IOException, InterruptedException {
+    TrafficMeter.startServer(port, ownSiteHosts, otherSiteHosts);
+    Thread.sleep(Long.MAX_VALUE);
   }
 
   private static void removeFirewall() {

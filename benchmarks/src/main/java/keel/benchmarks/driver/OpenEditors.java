@@ -20,6 +20,7 @@ import java.util.function.Supplier;
  */
 final class OpenEditors implements AutoCloseable {
   private static final Duration PAGE_INTERVAL = Duration.ofSeconds(1);
+  private static final int MAX_EDITOR_COUNT = 150;
 
   private final Cluster cluster;
   private final List<Thread> threads = new ArrayList<>();
@@ -31,9 +32,11 @@ final class OpenEditors implements AutoCloseable {
     this.cluster = cluster;
   }
 
-  /** Opens an editor on each peer, on a section from {@code sections}. */
+  /** Opens editors on up to 150 evenly spaced peers, each on a section from {@code sections}. */
   void openAll(Supplier<String> sections) {
-    for (int peer : cluster.listPeers()) {
+    int editorCount = Math.min(MAX_EDITOR_COUNT, cluster.getPeerCount());
+    for (int index = 0; index < editorCount; index++) {
+      int peer = index * cluster.getPeerCount() / editorCount;
       String section = sections.get();
       startLoop(() -> readEvents(peer));
       startLoop(

@@ -93,6 +93,20 @@ final class RunCommand implements Callable<Integer> {
           "Drives running peers: a file of endpoint.json objects or of \"URL TOKEN\" lines.")
   List<Path> endpointFiles = new ArrayList<>();
 
+  @Option(
+      names = "--sites",
+      split = ",",
+      paramLabel = "COUNT",
+      description = "The number of peers in each site, in the order of --endpoints.")
+  List<Integer> sitePeerCounts = new ArrayList<>();
+
+  @Option(
+      names = "--meters",
+      split = ",",
+      paramLabel = "HOST:PORT",
+      description = "The \"keel-bench meter\" of each host of --endpoints.")
+  List<String> meterAddresses = new ArrayList<>();
+
   @Option(names = "--schedule", description = BenchMain.SCHEDULE_DESCRIPTION)
   @Nullable ScheduledNetwork schedule;
 
@@ -113,8 +127,7 @@ final class RunCommand implements Callable<Integer> {
     List<Endpoint> endpoints =
         endpointFiles.isEmpty() ? List.of() : Cluster.readEndpoints(endpointFiles);
     peerCount = endpoints.isEmpty() ? peerCount : endpoints.size();
-    SiteTopology topology = networkProfile.getTopology();
-    sites = topology == null ? null : topology.dividePeers(peerCount);
+    sites = dividePeers();
     validateOptions();
     results
         .putObject("setup")
@@ -142,6 +155,7 @@ final class RunCommand implements Callable<Integer> {
               ? schedule
               : new ScheduledNetwork(
                   Instant.EPOCH, Duration.ofSeconds(1), Duration.ofSeconds(2), 0);
+      awaitHistories(endpoints);
       runScenarios(endpoints, network, null);
     }
     results.put("result", failures.isEmpty() ? "passed" : "FAILED");
@@ -165,6 +179,20 @@ final class RunCommand implements Callable<Integer> {
       // The results still reach standard output.
       System.err.println("keel-bench: cannot write --json=" + jsonFile + ": " + e);
     }
+  }
+
+  private @Nullable Sites dividePeers() {
+    if (sitePeerCounts.isEmpty()) {
+      require(meterAddresses.isEmpty(), "--meters requires --sites");
+      SiteTopology topology = networkProfile.getTopology();
+      return topology == null ? null : topology.dividePeers(peerCount);
+    }
+    require(!endpointFiles.isEmpty(), "--sites requires --endpoints");
+    Sites remoteSites = new Sites(sitePeerCounts);
+    require(
+        remoteSites.getPeerCount() == peerCount,
+        "--sites=" + sitePeerCounts + " does not add up to the " + peerCount + " endpoints");
+    return remoteSites;
   }
 
   private void validateOptions() {
@@ -199,7 +227,7 @@ final class RunCommand implements Callable<Integer> {
           "long-history requires at least " + LongHistory.MIN_PEER_COUNT + " peers");
       require(
           !scenario.requiresSites() || sites != null,
-          scenario + " requires --network two_sites, five_sites or ship");
+          scenario + " requires --network two_sites, five_sites or ship, or --sites");
       require(scenario != Scenario.RELAY || peerCount >= 3, "relay requires at least 3 peers");
       require(
           !remote || !(scenario.requiresLocalPeers() || scenario == Scenario.INTERRUPTED),
@@ -291,9 +319,13 @@ final class RunCommand implements Callable<Integer> {
   }
 
   private void runScenarios(List<Endpoint> endpoints, Network network, @Nullable LocalPeers peers) {
+    SiteMeters siteMeters =
+        sites == null || meterAddresses.isEmpty()
+            ? null
+            : new SiteMeters(meterAddresses, endpoints, sites);
     try (Cluster cluster = new Cluster(endpoints);
         OpenEditors editors = new OpenEditors(cluster)) {
-      Testbed testbed = new Testbed(cluster, network, sites, peers, options);
+      Testbed testbed = new Testbed(cluster, network, sites, siteMeters, peers, options);
       ScenarioRunner runner = new ScenarioRunner(testbed);
       if (!options.omitsEditors) {
         editors.openAll(testbed.generator::pickSectionId);

@@ -62,9 +62,8 @@ final class ScenarioOptions {
   @Option(
       names = "--export-count",
       description =
-          "Downloads at most this many exports in a check; the other peers hash their own.",
-      showDefaultValue = picocli.CommandLine.Help.Visibility.NEVER)
-  int exportCount = Integer.MAX_VALUE;
+          "Downloads at most this many exports in a check; the other peers hash their own.")
+  int exportCount = 24;
 
   @Option(names = "--heal-limit-seconds", description = "A slower heal fails the run.")
   double healLimitSeconds = 10;

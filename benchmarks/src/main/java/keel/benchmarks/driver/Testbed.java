@@ -46,6 +46,7 @@ final class Testbed {
   final LoadDriver load;
   final Verifier verifier;
   private final @Nullable LocalPeers localPeers;
+  private final UsageMeter usageMeter;
 
   /** Misses that do not prevent the run from continuing. */
   final List<String> failures = new ArrayList<>();
@@ -59,6 +60,7 @@ final class Testbed {
       Cluster cluster,
       Network network,
       @Nullable Sites sites,
+      @Nullable SiteMeters siteMeters,
       @Nullable LocalPeers localPeers,
       ScenarioOptions options)
       throws Exception {
@@ -73,8 +75,8 @@ final class Testbed {
     verifier.verifyCluster(nodes::add);
     generator = new EditGenerator(new ManualModel(nodes, options.seed), options.seed);
     load = new LoadDriver(cluster, generator, ledger, sites);
-    report =
-        new Report(new UsageMeter(cluster, network, localPeers), options.editingPeerCount, sites);
+    usageMeter = new UsageMeter(cluster, network, localPeers, siteMeters);
+    report = new Report(usageMeter, options.editingPeerCount, sites);
     partition = Partition.connectAll(cluster.getPeerCount());
   }
 
@@ -83,8 +85,7 @@ final class Testbed {
   }
 
   Report startReport() throws Exception {
-    report =
-        new Report(new UsageMeter(cluster, network, localPeers), options.editingPeerCount, sites);
+    report = new Report(usageMeter, options.editingPeerCount, sites);
     return report;
   }
 

@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -43,8 +44,14 @@ final class UsageMeter {
   private final Cluster cluster;
   private final Network network;
   private final @Nullable LocalPeers localPeers;
+  private final @Nullable SiteMeters siteMeters;
 
-  UsageMeter(Cluster cluster, Network network, @Nullable LocalPeers localPeers) {
+  UsageMeter(
+      Cluster cluster,
+      Network network,
+      @Nullable LocalPeers localPeers,
+      @Nullable SiteMeters siteMeters) {
+    this.siteMeters = siteMeters;
     this.cluster = cluster;
     this.network = network;
     this.localPeers = localPeers;
@@ -61,6 +68,10 @@ final class UsageMeter {
               network instanceof KernelNetwork kernel ? kernel.countSiteTraffic() : null));
     }
     Map<Integer, PeerUsage> peers = new ConcurrentHashMap<>();
+    CompletableFuture<Optional<SiteTraffic>> siteTraffic =
+        siteMeters == null
+            ? CompletableFuture.completedFuture(Optional.empty())
+            : siteMeters.readTraffic();
     CompletableFuture<?>[] replies = new CompletableFuture<?>[cluster.getPeerCount()];
     for (int peer : cluster.listPeers()) {
       replies[peer] =
@@ -76,7 +87,8 @@ final class UsageMeter {
     }
     return CompletableFuture.allOf(replies)
         .orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS)
-        .handle((_, _) -> new Usage(Map.copyOf(peers), 0, null));
+        .handle((_, _) -> Map.copyOf(peers))
+        .thenCombine(siteTraffic, (usages, traffic) -> new Usage(usages, 0, traffic.orElse(null)));
   }
 
   private static PeerUsage parseUsage(JsonNode status) {

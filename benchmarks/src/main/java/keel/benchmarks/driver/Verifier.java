@@ -37,6 +37,9 @@ final class Verifier {
       int checkedExports,
       String exportSha256) {}
 
+  /** Bounds the driver's memory; the peers' latency, not its cores, limits each download. */
+  private static final int MAX_CONFLICT_DOWNLOAD_COUNT = 128;
+
   private final Cluster cluster;
   private final EditLedger ledger;
   private final int exportCount;
@@ -117,8 +120,9 @@ final class Verifier {
     requireEqual("export hashes", hashes);
     validator.checkComplete();
     checkCreatedNodes(validator);
-    checkConflictLists(peers);
     double exportMillis = Tasks.measureMillisSince(startNanos);
+    checkConflictLists(peers);
+    double conflictMillis = Tasks.measureMillisSince(startNanos);
     // Equal versions are equal sets of edits, so each edit is looked up on one other peer.
     List<Integer> editCounts =
         Tasks.mapConcurrently(
@@ -133,8 +137,9 @@ final class Verifier {
       throw new IOException("version " + version + " changed while the exports were checked");
     }
     System.err.printf(
-        "  checked the versions at %.0f ms, the exports at %.0f ms and the edits at %.0f ms%n",
-        versionMillis, exportMillis, Tasks.measureMillisSince(startNanos));
+        "  checked the versions at %.0f ms, the exports at %.0f ms, the conflicts at %.0f ms"
+            + " and the edits at %.0f ms%n",
+        versionMillis, exportMillis, conflictMillis, Tasks.measureMillisSince(startNanos));
     ledger.clear();
     return new Result(
         validator.getVisibleCount(),
@@ -165,15 +170,23 @@ final class Verifier {
 
   private void checkConflictLists(List<Integer> peers) throws Exception {
     Set<String> expected = listConflicts(peers.getFirst());
+    Semaphore downloads = new Semaphore(MAX_CONFLICT_DOWNLOAD_COUNT);
     List<String> differences =
         Tasks.mapConcurrently(
             peers,
-            Runtime.getRuntime().availableProcessors(),
+            peers.size(),
             peer -> {
-              Set<String> actual = listConflicts(peer);
-              return "missing %s, surplus %s"
-                  .formatted(
-                      sampleDifference(expected, actual), sampleDifference(actual, expected));
+              // A short page makes the peer compute its list while it holds no permit.
+              Tasks.awaitResult(cluster.getClient(peer).getJson("/conflicts?limit=1"));
+              downloads.acquire();
+              try {
+                Set<String> actual = listConflicts(peer);
+                return "missing %s, surplus %s"
+                    .formatted(
+                        sampleDifference(expected, actual), sampleDifference(actual, expected));
+              } finally {
+                downloads.release();
+              }
             });
     requireEqual("conflicts", differences);
   }

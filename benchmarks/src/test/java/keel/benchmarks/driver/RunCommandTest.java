@@ -61,7 +61,7 @@ class RunCommandTest {
     try (Network network = new ProxyNetwork(addresses, 2, Duration.ZERO, 0);
         LocalPeers peers = new LocalPeers(launcher, "", directory, addresses, true);
         Cluster cluster = new Cluster(peers.startPeers(manual, 2))) {
-      Testbed testbed = new Testbed(cluster, network, null, peers, new ScenarioOptions());
+      Testbed testbed = new Testbed(cluster, network, null, null, peers, new ScenarioOptions());
       cluster.setOnline(1, false);
       testbed.saveEdit(1, Operations.formatRelabel("root", "lost"));
       String editId = testbed.ledger.listEdits(1).getFirst();
@@ -80,6 +80,7 @@ class RunCommandTest {
     "run laptop --peers 4 --offline-peers 4, --offline-peers=4",
     "run site-split, requires --network two_sites",
     "run usual --network five_sites --peers 4, at least 5 peers",
+    "run usual --sites 4 --peers 4, --sites requires --endpoints",
     "run usual --loss-percent 2, requires a network namespace"
   })
   void rejectsBadArgumentsBeforeStartingPeers(String arguments, String expectedMessage) {

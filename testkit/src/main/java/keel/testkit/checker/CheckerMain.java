@@ -4,12 +4,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import keel.testkit.checker.history.FaultSchedule;
 import keel.testkit.checker.history.History;
 import keel.testkit.checker.local.LocalRun;
 import keel.testkit.checker.record.Recorder;
 import keel.testkit.checker.rules.HistoryChecker;
 import keel.testkit.checker.rules.Verdict;
+import keel.testkit.network.SiteTopology;
 import keel.testkit.process.Directories;
 import keel.testkit.process.Launcher;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,7 @@ import picocli.CommandLine.ScopeType;
     scope = ScopeType.INHERIT)
 public final class CheckerMain {
   private static final int MAX_DEFAULT_OBSERVER_COUNT = 24;
+  private static final int PEAK_RATE_FACTOR = 3;
 
   @Option(
       names = "--heal-limit-seconds",
@@ -41,6 +44,18 @@ public final class CheckerMain {
     @Option(names = "--rate", description = "Edits a second, over all peers.")
     double editsPerSecond = 1000;
 
+    @Option(
+        names = "--peak-rate",
+        description =
+            "Edits a second during faults. Default: --rate, or three times that with --network.")
+    @Nullable Double peakEditsPerSecond;
+
+    @Option(
+        names = "--export-count",
+        description =
+            "Downloads at most this many exports after a heal; the other peers hash their own.")
+    int exportCount = 150;
+
     @Option(names = "--seed", description = "Fixes the manual, the faults and the load's choices.")
     long seed = 1;
 
@@ -49,18 +64,27 @@ public final class CheckerMain {
         description = "The peers whose events are recorded. Default: three in four, at most 24.")
     @Nullable Integer observerCount;
 
-    Recorder.Settings createSettings(int peerCount, long healLimitSeconds) {
+    Recorder.Settings createSettings(int peerCount, long healLimitSeconds, boolean hasSites)
+        throws IOException {
+      double peakRate =
+          Objects.requireNonNullElse(
+              peakEditsPerSecond, editsPerSecond * (hasSites ? PEAK_RATE_FACTOR : 1));
+      if (editsPerSecond <= 0 || peakRate <= 0 || exportCount <= 0) {
+        throw new IOException("--rate, --peak-rate and --export-count must be positive");
+      }
       int count =
           observerCount != null
               ? observerCount
               : Math.min(MAX_DEFAULT_OBSERVER_COUNT, peerCount - peerCount / 4);
-      return new Recorder.Settings(editsPerSecond, count, healLimitSeconds * 1000, seed);
+      return new Recorder.Settings(
+          editsPerSecond, peakRate, exportCount, count, healLimitSeconds * 1000, seed);
     }
   }
 
   public static void main(String[] arguments) {
     System.exit(
         new CommandLine(new CheckerMain())
+            .setCaseInsensitiveEnumValuesAllowed(true)
             .setExecutionExceptionHandler(
                 (exception, command, _) -> {
                   if (exception instanceof IOException) {
@@ -97,6 +121,11 @@ public final class CheckerMain {
               description = "The mean duration of a round's faults.")
           double faultSeconds,
       @Option(
+              names = "--network",
+              paramLabel = "SITES",
+              description = "Divides the peers into sites: ${COMPLETION-CANDIDATES}.")
+          @Nullable SiteTopology topology,
+      @Option(
               names = "--upgrade-from",
               paramLabel = "LAUNCHER",
               description =
@@ -106,6 +135,16 @@ public final class CheckerMain {
     if (peerCount < 2) {
       throw new IOException("--peers is " + peerCount + ", expected at least 2");
     }
+    boolean isInNamespace = Boolean.getBoolean("keel.check.namespace");
+    if (topology != null && !isInNamespace) {
+      throw new IOException("--network requires a network namespace and nft");
+    }
+    if (topology != null && peerCount <= topology.getSiteCount()) {
+      throw new IOException(
+          "--peers is %d, expected more than the %d sites"
+              .formatted(peerCount, topology.getSiteCount()));
+    }
+    Recorder.Settings settings = load.createSettings(peerCount, healLimitSeconds, topology != null);
     Path directory = Files.createTempDirectory("keel-check");
     Launcher launcher = Launcher.ofScript(Path.of(System.getProperty("keel.check.launcher")));
     History history =
@@ -116,8 +155,9 @@ public final class CheckerMain {
                 nodeCount,
                 roundCount,
                 (long) (faultSeconds * 1000),
-                Boolean.getBoolean("keel.check.namespace"),
-                load.createSettings(peerCount, healLimitSeconds))
+                isInNamespace,
+                topology,
+                settings)
             .recordHistory(directory);
     int exitStatus = printVerdict(history);
     if (exitStatus == 0) {
@@ -178,7 +218,10 @@ public final class CheckerMain {
     History history;
     try (Recorder recorder =
         new Recorder(
-            addresses, token, faults, load.createSettings(addresses.size(), healLimitSeconds))) {
+            addresses,
+            token,
+            faults,
+            load.createSettings(addresses.size(), healLimitSeconds, false))) {
       if (healTimes.isEmpty() || healTimes.getFirst() < System.currentTimeMillis()) {
         throw new IOException(
             faultFile + " has no fault, or its first heal was before the load could start");

@@ -2,7 +2,6 @@ package keel.testkit.network;
 
 import static java.util.stream.Collectors.joining;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.net.NetworkInterface;
 import java.util.List;
@@ -155,9 +154,7 @@ public final class KernelNetwork implements Network {
 
   @Override
   public OptionalLong countSentBytes() throws IOException, InterruptedException {
-    String json =
-        Nftables.runCommand(List.of("nft", "-j", "list", "counter", "ip", "keel", "sent"), "");
-    return OptionalLong.of(new ObjectMapper().readTree(json).findPath("bytes").longValue());
+    return OptionalLong.of(Nftables.readCounter("keel", "sent").required("bytes").longValue());
   }
 
   @Override

@@ -1,11 +1,13 @@
 package keel.testkit.network;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.net.Inet4Address;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +21,14 @@ final class Nftables {
     finishCommand(startScript(), script);
   }
 
+  /**
+   * Returns the fields {@code bytes} and {@code packets} of a counter in the IPv4 {@code table}.
+   */
+  static JsonNode readCounter(String table, String name) throws IOException, InterruptedException {
+    String json = runCommand(List.of("nft", "-j", "list", "counter", "ip", table, name), "");
+    return new ObjectMapper().readTree(json).findPath("counter");
+  }
+
   /** Returns the byte counter of each element of {@code set}, in the IPv4 {@code table}. */
   static Map<String, Long> readSetCounters(String table, String set)
       throws IOException, InterruptedException {
@@ -28,6 +38,10 @@ final class Nftables {
       bytesByElement.put(element.get("val").asText(), element.at("/counter/bytes").asLong());
     }
     return bytesByElement;
+  }
+
+  static String formatSet(List<Inet4Address> hosts) {
+    return hosts.stream().map(Inet4Address::getHostAddress).collect(joining(",", "{", "}"));
   }
 
   /** Starts nft ahead of time, so that {@link #finishCommand} applies a script with less delay. */

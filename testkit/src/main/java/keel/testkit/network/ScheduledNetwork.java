@@ -1,7 +1,5 @@
 package keel.testkit.network;
 
-import static java.util.stream.Collectors.joining;
-
 import java.io.IOException;
 import java.net.Inet4Address;
 import java.time.Duration;
@@ -48,7 +46,7 @@ public final class ScheduledNetwork implements Network {
    * ended yet. Returns the longest time by which the removal of the rules was late.
    */
   public Duration runFirewall(List<Inet4Address> hosts) throws IOException, InterruptedException {
-    String set = hosts.stream().map(Inet4Address::getHostAddress).collect(joining(",", "{", "}"));
+    String set = Nftables.formatSet(hosts);
     long maximumDelayNanos = 0;
     for (; slotIndex < slotCount; slotIndex++) {
       if (Instant.now().isAfter(getPartitionEnd())) {

@@ -22,8 +22,16 @@ public enum SiteTopology {
     {200, 180, 140, 100, 0}
   };
 
+  public int getSiteCount() {
+    return this == FIVE_SITES ? 5 : 2;
+  }
+
   /** Throws {@link IllegalArgumentException} if {@code peerCount} is less than the site count. */
   public Sites dividePeers(int peerCount) {
+    if (peerCount < getSiteCount()) {
+      throw new IllegalArgumentException(
+          "%s requires at least %d peers, not %d".formatted(this, getSiteCount(), peerCount));
+    }
     List<Integer> peerCounts =
         new ArrayList<>(
             switch (this) {
@@ -34,11 +42,6 @@ public enum SiteTopology {
                       .map(percentage -> Math.max(1, peerCount * percentage / 100))
                       .toList();
             });
-    if (peerCount <= peerCounts.size()) {
-      throw new IllegalArgumentException(
-          "%s requires at least %d peers, not %d"
-              .formatted(this, peerCounts.size() + 1, peerCount));
-    }
     peerCounts.addFirst(peerCount - peerCounts.stream().mapToInt(Integer::intValue).sum());
     return new Sites(peerCounts);
   }

@@ -25,7 +25,8 @@ class FaultRunTest {
   @Test
   void promisesHoldThroughEveryKindOfFault(
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
-    Recorder.Settings settings = new Recorder.Settings(150, PEER_COUNT - 1, HEAL_LIMIT_MILLIS, 1);
+    Recorder.Settings settings =
+        new Recorder.Settings(150, 150, PEER_COUNT, PEER_COUNT - 1, HEAL_LIMIT_MILLIS, 1);
     History history =
         new LocalRun(
                 Launcher.findInCheckout(),
@@ -35,6 +36,7 @@ class FaultRunTest {
                 ROUND_COUNT,
                 1200,
                 false,
+                null,
                 settings)
             .recordHistory(directory);
     history.writeFile(directory.resolve("history.json.gz"));

@@ -8,7 +8,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import keel.testkit.checker.history.Fault;
@@ -23,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Injects rounds of faults, each round a network fault with a process or disk fault inside it. The
- * seed fixes kinds, victims and durations. Each kind occurs once before any repeats.
+ * seed fixes kinds, victims and durations. Each kind occurs once before any repeats. With sites,
+ * the victims of every odd round are the peers that carry the traffic between them.
  * Single-threaded.
  */
 final class FaultInjector {
@@ -35,8 +38,16 @@ final class FaultInjector {
     ISOLATE,
     FLAP,
     LOSS_AND_DELAY,
-    NONE
+    NONE,
+    SEPARATE_SITE,
+    LOSS_BETWEEN_SITES
   }
+
+  private static final Set<NetworkFault> SINGLE_SITE_FAULTS =
+      EnumSet.range(NetworkFault.SPLIT, NetworkFault.NONE);
+  private static final Set<NetworkFault> SITE_FAULTS =
+      EnumSet.range(NetworkFault.NONE, NetworkFault.LOSS_BETWEEN_SITES);
+  private static final List<PeerFault> GATEWAY_FAULTS = List.of(PeerFault.KILL, PeerFault.PAUSE);
 
   private enum PeerFault {
     KILL,
@@ -52,6 +63,7 @@ final class FaultInjector {
   private final LocalPeers peers;
   private final ProxyNetwork proxy;
   private final @Nullable KernelNetwork kernel;
+  private final @Nullable SiteFaults siteFaults;
   private final Network network;
   private final FaultSchedule schedule;
   private final SplittableRandom random;
@@ -64,12 +76,14 @@ final class FaultInjector {
       LocalPeers peers,
       ProxyNetwork proxy,
       @Nullable KernelNetwork kernel,
+      @Nullable SiteFaults siteFaults,
       FaultSchedule schedule,
       long seed,
       long meanDurationMillis) {
     this.peers = peers;
     this.proxy = proxy;
     this.kernel = kernel;
+    this.siteFaults = siteFaults;
     this.schedule = schedule;
     this.meanDurationMillis = meanDurationMillis;
     network = kernel == null ? proxy : kernel;
@@ -79,8 +93,13 @@ final class FaultInjector {
 
   /** Runs one round, and returns the time at which its last fault was undone. */
   long runRound(int round) throws IOException, InterruptedException {
-    NetworkFault networkFault = drawKind(networkFaults, NetworkFault.values());
-    PeerFault peerFault = drawKind(peerFaults, PeerFault.values());
+    NetworkFault networkFault =
+        drawKind(networkFaults, siteFaults == null ? SINGLE_SITE_FAULTS : SITE_FAULTS);
+    boolean hitsGateways = siteFaults != null && round % 2 == 1;
+    PeerFault peerFault =
+        hitsGateways
+            ? GATEWAY_FAULTS.get(round / 2 % GATEWAY_FAULTS.size())
+            : drawKind(peerFaults, EnumSet.allOf(PeerFault.class));
     List<Integer> order = shufflePeers();
     int victimCount =
         switch (peerFault) {
@@ -88,8 +107,13 @@ final class FaultInjector {
           case KILL_ALL -> peerCount;
           default -> 1;
         };
-    List<Integer> victims = order.subList(0, victimCount);
-    System.err.printf("round %d: %s, %s on %s%n", round, networkFault, peerFault, victims);
+    List<Integer> victims =
+        hitsGateways
+            ? Objects.requireNonNull(siteFaults).findGateways(random)
+            : order.subList(0, victimCount);
+    System.err.printf(
+        "round %d: %s, %s on %s%s%n",
+        round, networkFault, peerFault, hitsGateways ? "the gateways " : "", victims);
 
     long backupMillis = System.currentTimeMillis();
     Path copy = null;
@@ -114,6 +138,9 @@ final class FaultInjector {
     long healMillis = System.currentTimeMillis();
     network.healPartition();
     setLinkQuality(0, Duration.ZERO);
+    if (siteFaults != null) {
+      siteFaults.resetLinks();
+    }
     schedule.endFaults(healMillis);
     return healMillis;
   }
@@ -163,6 +190,9 @@ final class FaultInjector {
       case LOSS_AND_DELAY ->
           setLinkQuality(random.nextInt(2, 15), Duration.ofMillis(random.nextInt(20, 400)));
       case NONE -> {}
+      case SEPARATE_SITE -> Objects.requireNonNull(siteFaults).separateRandomSite(random);
+      case LOSS_BETWEEN_SITES ->
+          Objects.requireNonNull(siteFaults).setLossPercent(random.nextInt(3, 15));
     }
   }
 
@@ -219,9 +249,9 @@ final class FaultInjector {
     return order;
   }
 
-  private <T> T drawKind(Deque<T> remainingKinds, T[] allKinds) {
+  private <T> T drawKind(Deque<T> remainingKinds, Set<T> allKinds) {
     if (remainingKinds.isEmpty()) {
-      List<T> kinds = new ArrayList<>(List.of(allKinds));
+      List<T> kinds = new ArrayList<>(allKinds);
       Collections.shuffle(kinds, random);
       remainingKinds.addAll(kinds);
     }

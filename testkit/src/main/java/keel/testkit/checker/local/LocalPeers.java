@@ -24,13 +24,20 @@ final class LocalPeers implements AutoCloseable {
   private final Path directory;
   private final PeerAddresses addresses;
   private final int peerCount;
+  private final boolean usesProxy;
   private final String token = UUID.randomUUID().toString();
   private final Map<Integer, PeerProcess> processes = new ConcurrentHashMap<>();
   private final Map<Integer, Launcher> upgradedLaunchers = new ConcurrentHashMap<>();
   private boolean isClosed;
 
   /** {@code launcher} starts each peer until {@link #upgradePeer}. */
-  LocalPeers(Launcher launcher, Path directory, PeerAddresses addresses, int peerCount) {
+  LocalPeers(
+      Launcher launcher,
+      Path directory,
+      PeerAddresses addresses,
+      int peerCount,
+      boolean usesProxy) {
+    this.usesProxy = usesProxy;
     this.launcher = launcher;
     this.directory = directory;
     this.addresses = addresses;
@@ -58,13 +65,13 @@ final class LocalPeers implements AutoCloseable {
     }
     List<String> options = new ArrayList<>();
     options.addAll(List.of("--listen", formatAddress(addresses.getListenAddress(peer))));
-    options.addAll(List.of("--advertise", formatAddress(addresses.getProxyAddress(peer))));
+    options.addAll(List.of("--advertise", getAdvertisedAddress(peer)));
     options.addAll(List.of("--http", getHttpAddress(peer)));
     options.addAll(List.of("--token-file", directory.resolve("token").toString()));
     options.addAll(List.of("--join-file", directory.resolve("invitation").toString()));
     for (int contact : List.of(0, (peer + 1) % peerCount, (peer + peerCount - 1) % peerCount)) {
       if (contact != peer) {
-        options.addAll(List.of("--peer", formatAddress(addresses.getProxyAddress(contact))));
+        options.addAll(List.of("--peer", getAdvertisedAddress(contact)));
       }
     }
     processes.put(
@@ -112,6 +119,11 @@ final class LocalPeers implements AutoCloseable {
 
   String getToken() {
     return token;
+  }
+
+  private String getAdvertisedAddress(int peer) {
+    return formatAddress(
+        usesProxy ? addresses.getProxyAddress(peer) : addresses.getListenAddress(peer));
   }
 
   private String getHttpAddress(int peer) {

@@ -13,6 +13,7 @@ import keel.testkit.checker.record.Recorder;
 import keel.testkit.network.KernelNetwork;
 import keel.testkit.network.PeerAddresses;
 import keel.testkit.network.ProxyNetwork;
+import keel.testkit.network.SiteTopology;
 import keel.testkit.process.Launcher;
 import keel.testkit.workload.ManualGenerator;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param releasedLauncher if given, the peers start with it and are upgraded before the first round
  * @param usesKernelNetwork whether this process has a private network namespace to filter packets
  *     in
+ * @param topology if given, divides the peers into sites; requires {@code usesKernelNetwork}
  * @param faultMillis the mean duration of a round's faults
  */
 public record LocalRun(
@@ -33,6 +35,7 @@ public record LocalRun(
     int roundCount,
     long faultMillis,
     boolean usesKernelNetwork,
+    @Nullable SiteTopology topology,
     Recorder.Settings settings) {
   /** Runs the peers with their data and logs in {@code directory}, and returns the history. */
   public History recordHistory(Path directory) throws IOException, InterruptedException {
@@ -42,24 +45,34 @@ public record LocalRun(
     // Below the ephemeral range, and random so that concurrent runs do not collide.
     PeerAddresses addresses =
         new PeerAddresses(ThreadLocalRandom.current().nextInt(10_000, 30_000));
-    KernelNetwork kernel = usesKernelNetwork ? new KernelNetwork(0) : null;
     FaultSchedule schedule = new FaultSchedule(List.of());
-    try (ProxyNetwork proxy = new ProxyNetwork(addresses, peerCount, Duration.ZERO, 0);
+    try (KernelNetwork kernel = usesKernelNetwork ? new KernelNetwork(0) : null;
+        ProxyNetwork proxy = new ProxyNetwork(addresses, peerCount, Duration.ZERO, 0);
         LocalPeers peers =
             new LocalPeers(
                 Objects.requireNonNullElse(releasedLauncher, launcher),
                 directory,
                 addresses,
-                peerCount)) {
+                peerCount,
+                topology == null)) {
       Runtime.getRuntime().addShutdownHook(new Thread(peers::close));
       if (kernel != null) {
         kernel.exemptLocalPort(peers.getHttpPort());
       }
+      SiteFaults siteFaults =
+          topology == null
+              ? null
+              : new SiteFaults(
+                  Objects.requireNonNull(kernel), topology, peerCount, settings.seed());
       peers.startPeers(manual);
       FaultInjector injector =
-          new FaultInjector(peers, proxy, kernel, schedule, settings.seed(), faultMillis);
+          new FaultInjector(
+              peers, proxy, kernel, siteFaults, schedule, settings.seed(), faultMillis);
       try (Recorder recorder =
           new Recorder(peers.listHttpAddresses(), peers.getToken(), schedule, settings)) {
+        if (siteFaults != null) {
+          siteFaults.resetLinks();
+        }
         recorder.startLoad();
         for (int round = releasedLauncher == null ? 1 : 0; round <= roundCount; round++) {
           if (round == 1) {

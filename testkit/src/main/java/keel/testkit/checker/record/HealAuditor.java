@@ -24,6 +24,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.Phaser;
 import java.util.concurrent.Semaphore;
 import keel.testkit.checker.history.Fault;
 import keel.testkit.checker.history.History;
@@ -31,7 +32,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Compares the exports of all peers while no edit is in progress. The versions that peers report
- * only choose the moment; the evidence is the exported bytes. Owned by one thread.
+ * only choose the moment; the evidence is the exported bytes, or beyond {@code exportCount} peers
+ * their own digests. Owned by one thread.
  */
 final class HealAuditor implements AutoCloseable {
   private static final long POLL_INTERVAL_MILLIS = 50;
@@ -44,10 +46,12 @@ final class HealAuditor implements AutoCloseable {
 
   private final Semaphore downloadPermits = new Semaphore(MAX_CONCURRENT_DOWNLOADS, true);
   private final RunContext context;
+  private final int downloadStride;
   private final ExecutorService executor =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory());
 
-  HealAuditor(RunContext context) {
+  HealAuditor(RunContext context, int exportCount) {
+    downloadStride = Math.ceilDiv(context.peers().size(), exportCount);
     this.context = context;
   }
 
@@ -81,8 +85,8 @@ final class HealAuditor implements AutoCloseable {
   /**
    * Records one export of each peer.
    *
-   * @param gate opened once all exports have begun; if null, the conflict lists, which are no
-   *     snapshots, are compared too
+   * @param gate opened once all downloads have begun and the other peers have sent their digests;
+   *     if null, the conflict lists, which are no snapshots, are compared too
    */
   History.Heal compareExports(long healMillis, @Nullable LoadGate gate)
       throws InterruptedException {
@@ -90,19 +94,28 @@ final class HealAuditor implements AutoCloseable {
     List<String> errors = new ArrayList<>();
     CompletableFuture<Integer> parsedIndex = new CompletableFuture<>();
     List<Future<Optional<String>>> digests = new ArrayList<>();
+    Phaser pendingDigests = new Phaser(1);
     for (PeerConnection peer : context.peers()) {
-      digests.add(
-          executor.submit(() -> digestExport(peer, pendingHeaders, gate == null, parsedIndex)));
+      if (isDownloaded(peer)) {
+        digests.add(
+            executor.submit(() -> digestExport(peer, pendingHeaders, gate == null, parsedIndex)));
+      } else {
+        pendingDigests.register();
+        digests.add(
+            executor.submit(
+                () -> requestDigest(peer, pendingHeaders, pendingDigests, gate == null)));
+      }
     }
     // The hashed exports start before this wait, so it cannot hide a temporary divergence.
     try {
       parsedIndex.complete(selectPeerWithHistory().index());
     } catch (IOException e) {
       errors.add("no peer with the history was found: " + e);
-      parsedIndex.complete(0);
+      parsedIndex.complete(context.history().heals().size() % downloadStride);
     }
     pendingHeaders.await();
     long exportMillis = System.currentTimeMillis();
+    pendingDigests.awaitAdvanceInterruptibly(pendingDigests.arrive());
     if (gate != null) {
       gate.openGate();
     }
@@ -160,6 +173,7 @@ final class HealAuditor implements AutoCloseable {
   private PeerConnection selectPeerWithHistory() throws IOException, InterruptedException {
     List<PeerConnection> peers = new ArrayList<>(context.peers());
     Collections.rotate(peers, -context.history().heals().size());
+    peers.removeIf(peer -> !isDownloaded(peer));
     // History follows the state, so at first no peer may have it. The wait counts as heal time.
     long deadlineMillis = System.currentTimeMillis() + 5000;
     while (System.currentTimeMillis() < deadlineMillis) {
@@ -171,6 +185,11 @@ final class HealAuditor implements AutoCloseable {
       Thread.sleep(50);
     }
     return peers.getFirst();
+  }
+
+  /** The sample rotates with the heals. */
+  private boolean isDownloaded(PeerConnection peer) {
+    return (peer.index() - context.history().heals().size()) % downloadStride == 0;
   }
 
   private boolean isPausedSince(PeerConnection peer, long startMillis) {
@@ -215,16 +234,63 @@ final class HealAuditor implements AutoCloseable {
       } else {
         recordSnapshot(peer, body, wholeSides.body(), startMillis, endMillis);
       }
-      if (includesConflicts) {
-        digestConflicts(peer, digest);
-      }
-      return Optional.of(HexFormat.of().formatHex(digest.digest()));
+      return Optional.of(formatDigest(peer, digest.digest(), includesConflicts));
     } catch (IOException e) {
       if (!isPausedSince(peer, endMillis)) {
         throw e;
       }
       return Optional.empty();
     }
+  }
+
+  /**
+   * The peer's version is read in the timed part, and its digest must be of that version. The
+   * result is empty as for {@link #digestExport}.
+   */
+  private Optional<String> requestDigest(
+      PeerConnection peer,
+      CountDownLatch pendingHeaders,
+      Phaser pendingDigests,
+      boolean includesConflicts)
+      throws IOException, InterruptedException, NoSuchAlgorithmException {
+    try {
+      String version;
+      try {
+        version = peer.getJson("/status").required("version").asText();
+      } finally {
+        pendingHeaders.countDown();
+      }
+      long startMillis = System.currentTimeMillis();
+      // Hashing would compete for cores with the requests whose replies are timed.
+      pendingHeaders.await();
+      try {
+        return Optional.of(
+            formatDigest(peer, peer.requestExportDigest(version), includesConflicts));
+      } catch (IOException e) {
+        if (!isPausedSince(peer, startMillis)) {
+          throw e;
+        }
+        return Optional.empty();
+      }
+    } finally {
+      pendingDigests.arrive();
+    }
+  }
+
+  private String formatDigest(PeerConnection peer, byte[] exportDigest, boolean includesConflicts)
+      throws IOException, InterruptedException, NoSuchAlgorithmException {
+    if (!includesConflicts) {
+      return HexFormat.of().formatHex(exportDigest);
+    }
+    MessageDigest digest = MessageDigest.getInstance("SHA-256");
+    digest.update(exportDigest);
+    downloadPermits.acquire();
+    try {
+      digestConflicts(peer, digest);
+    } finally {
+      downloadPermits.release();
+    }
+    return HexFormat.of().formatHex(digest.digest());
   }
 
   private void readInSlices(InputStream body) throws IOException, InterruptedException {

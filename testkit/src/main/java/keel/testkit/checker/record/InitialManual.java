@@ -34,6 +34,10 @@ final class InitialManual {
   InitialManual(InputStream export, Tokens tokens) throws IOException {
     this.tokens = tokens;
     ExportedNode.readAll(export, this::addNode);
+    if (nodes.values().stream().anyMatch(node -> !node.sides().isEmpty())) {
+      throw new IOException(
+          "the manual has text conflicts, whose words are unknown; import one from keel-bench generate");
+    }
     chapters.removeIf(chapter -> chapter.sections().isEmpty() || chapter.paragraphs().isEmpty());
     if (chapters.isEmpty()) {
       throw new IOException(

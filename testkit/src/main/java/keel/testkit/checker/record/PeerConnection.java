@@ -9,6 +9,7 @@ import java.io.OutputStream;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
+import java.util.HexFormat;
 import java.util.Optional;
 import keel.testkit.process.Json;
 
@@ -20,6 +21,7 @@ record PeerConnection(int index, String address, String token) {
   private static final int CONNECT_TIMEOUT_MILLIS = 3000;
   private static final int REPLY_TIMEOUT_MILLIS = 10_000;
   private static final int EXPORT_TIMEOUT_MILLIS = 30_000;
+  private static final int DIGEST_TIMEOUT_MILLIS = 120_000;
 
   record Reply(int statusCode, JsonNode body) {}
 
@@ -98,6 +100,22 @@ record PeerConnection(int index, String address, String token) {
   /** Returns once the headers have arrived, by which time the peer has taken its snapshot. */
   Download openExport() throws IOException {
     return openDownload("/export?format=jsonl&scope=all", EXPORT_TIMEOUT_MILLIS);
+  }
+
+  /**
+   * Returns the peer's own SHA-256 of {@link #openExport}; throws unless it is of {@code version}.
+   */
+  byte[] requestExportDigest(String version) throws IOException {
+    try (Download reply =
+        openDownload("/export/digest?format=jsonl&scope=all", DIGEST_TIMEOUT_MILLIS)) {
+      String exportVersion = reply.connection().getHeaderField("Keel-Version");
+      if (!version.equals(exportVersion)) {
+        throw new IOException(
+            "version " + version + " changed to " + exportVersion + " without load");
+      }
+      return HexFormat.of()
+          .parseHex(Json.MAPPER.readTree(reply.body()).required("sha256").asText());
+    }
   }
 
   /** Like {@link #openExport}, with the side text that only the history has. */

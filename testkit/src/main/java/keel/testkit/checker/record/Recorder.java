@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.DoubleSupplier;
 import java.util.stream.IntStream;
 import keel.testkit.checker.history.FaultSchedule;
 import keel.testkit.checker.history.History;
@@ -36,10 +37,17 @@ public final class Recorder implements AutoCloseable {
   /**
    * The load.
    *
+   * @param peakEditsPerSecond replaces {@code editsPerSecond} while a fault is active
+   * @param exportCount the exports that are downloaded after a heal; other peers hash their own
    * @param observerCount the peers whose event streams are recorded; the others merge in batches
    */
   public record Settings(
-      double editsPerSecond, int observerCount, long healLimitMillis, long seed) {}
+      double editsPerSecond,
+      double peakEditsPerSecond,
+      int exportCount,
+      int observerCount,
+      long healLimitMillis,
+      long seed) {}
 
   @FunctionalInterface
   private interface Step {
@@ -84,17 +92,17 @@ public final class Recorder implements AutoCloseable {
           new RunContext(
               peers, manual, tokens, new EditSender(history, faults, tokens), faults, history);
     }
-    healAuditor = new HealAuditor(context);
+    healAuditor = new HealAuditor(context, settings.exportCount());
   }
 
   public void startLoad() {
     int peerCount = context.peers().size();
-    int sessionCount =
-        peerCount * Math.max(2, (int) Math.ceil(settings.editsPerSecond() / peerCount / 25));
+    double maxEditsPerSecond = Math.max(settings.editsPerSecond(), settings.peakEditsPerSecond());
+    int sessionCount = peerCount * Math.max(2, (int) Math.ceil(maxEditsPerSecond / peerCount / 25));
     for (int index = 0; index < sessionCount; index++) {
       EditingSession session =
           new EditingSession(context, context.peers().get(index % peerCount), random.split());
-      startPacedThread(session::runStep, settings.editsPerSecond() / sessionCount, random.split());
+      startPacedThread(session::runStep, () -> getEditsPerSecond() / sessionCount, random.split());
     }
     double stepsPerSecond =
         Math.max(1, settings.editsPerSecond() * RACES_PER_EDIT / RACE_SESSION_COUNT);
@@ -192,14 +200,25 @@ public final class Recorder implements AutoCloseable {
     Thread.sleep(Math.max(0, wallClockMillis - System.currentTimeMillis()));
   }
 
-  /** Steps follow a Poisson process; a session that falls behind makes up at most a second. */
+  private double getEditsPerSecond() {
+    long nowMillis = System.currentTimeMillis();
+    return context.faults().hasFault(nowMillis, nowMillis)
+        ? settings.peakEditsPerSecond()
+        : settings.editsPerSecond();
+  }
+
   private void startPacedThread(Step step, double stepsPerSecond, SplittableRandom random) {
+    startPacedThread(step, () -> stepsPerSecond, random);
+  }
+
+  /** Steps follow a Poisson process; a session that falls behind makes up at most a second. */
+  private void startPacedThread(Step step, DoubleSupplier stepsPerSecond, SplittableRandom random) {
     double[] dueMillis = {System.currentTimeMillis()};
     startThread(
         () -> {
           dueMillis[0] =
               Math.max(dueMillis[0], System.currentTimeMillis() - 1000.0)
-                  + random.nextExponential() * 1000 / stepsPerSecond;
+                  + random.nextExponential() * 1000 / stepsPerSecond.getAsDouble();
           sleepUntil((long) dueMillis[0]);
           gate.beginStep();
           try {

@@ -2,6 +2,7 @@ package keel.testkit.checker.record;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -33,6 +34,16 @@ class ExportReadingTest {
     assertThat(snapshot.texts().shownTokens()).containsExactly(7, 3);
     assertThat(snapshot.changedNodes()).containsOnlyKeys("p");
     assertThat(snapshot.treeErrors()).isEmpty();
+  }
+
+  @Test
+  void initialManualWithATextConflictIsRefused() {
+    String conflict = ",'conflicts':[{'kind':'concurrent_text','values':['60 Nm']}]}";
+    InputStream export = openText(CHAPTER + SECTION + PARAGRAPH.replace("}", conflict));
+
+    assertThatIOException()
+        .isThrownBy(() -> new InitialManual(export, tokens))
+        .withMessageContaining("text conflicts");
   }
 
   @Test

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import com.sun.net.httpserver.Filter;
+import com.sun.net.httpserver.HttpContext;
 import com.sun.net.httpserver.HttpServer;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -84,7 +86,7 @@ class FailedRequestTest {
     addReply("/status", 200, "{}");
     faults.beginFault(faultKind, Set.of(0), 0);
 
-    try (HealAuditor auditor = new HealAuditor(context)) {
+    try (HealAuditor auditor = new HealAuditor(context, 1)) {
       assertThat(auditor.compareExports(0, new LoadGate()).errors()).hasSize(expectedErrorCount);
     }
 
@@ -108,13 +110,44 @@ class FailedRequestTest {
         });
     addReply("/status", 200, "{}");
 
-    try (HealAuditor auditor = new HealAuditor(context)) {
+    try (HealAuditor auditor = new HealAuditor(context, 1)) {
       assertThat(auditor.compareExports(0, new LoadGate()).errors()).hasSize(expectedErrorCount);
     }
   }
 
-  private void addReply(String path, int statusCode, String body) {
-    server.createContext(
+  @ParameterizedTest
+  @CsvSource({"50 Nm, v1, 1, 0", "60 Nm, v1, 2, 0", "50 Nm, v2, 1, 1"})
+  void digestMustMatchTheDownloadedExportAndTheTimedVersion(
+      String hashedText, String hashedVersion, int expectedDigestCount, int expectedErrorCount)
+      throws Exception {
+    String digest =
+        PublishingClient.hashBody(
+            new ByteArrayInputStream(MANUAL.replace("50 Nm", hashedText).getBytes(UTF_8)));
+    addReply("/status", 200, "{\"version\":\"v1\"}");
+    addReply("/export", 200, MANUAL);
+    addReply("/export/digest", 200, "{\"sha256\":\"" + digest + "\"}")
+        .getFilters()
+        .add(
+            Filter.beforeHandler(
+                "version",
+                exchange -> exchange.getResponseHeaders().add("Keel-Version", hashedVersion)));
+    PeerConnection first = context.peers().getFirst();
+    List<PeerConnection> peers = List.of(first, new PeerConnection(1, first.address(), "token"));
+
+    try (HealAuditor auditor =
+        new HealAuditor(
+            new RunContext(
+                peers, context.manual(), context.tokens(), context.sender(), faults, history),
+            1)) {
+      History.Heal heal = auditor.compareExports(0, new LoadGate());
+
+      assertThat(heal.peersByDigest()).hasSize(expectedDigestCount);
+      assertThat(heal.errors()).hasSize(expectedErrorCount);
+    }
+  }
+
+  private HttpContext addReply(String path, int statusCode, String body) {
+    return server.createContext(
         "/api/v1" + path,
         exchange -> {
           try (exchange) {
