@@ -283,9 +283,10 @@ paths:
       operationId: exportManual
       summary: A snapshot, in the same bytes on all peers that hold the same edits
       parameters:
-        - { name: format, in: query, schema: { enum: [jsonl, xml, html, zip], default: jsonl } }
+        - { name: format, in: query, schema: { enum: [jsonl, xml, html, zip, site], default: jsonl } }
         - { name: wholeSides, in: query, description: "Reads from the history the text that a side lists as […]; needs jsonl and the present state", schema: { type: boolean, default: false } }
         - { name: allowMissing, in: query, description: "A picture that no reachable peer has gets a placeholder, instead of failing the export", schema: { type: boolean, default: false } }
+        - { $ref: "#/components/parameters/Hull" }
         - { $ref: "#/components/parameters/Release" }
         - { $ref: "#/components/parameters/AsOf" }
         - { $ref: "#/components/parameters/SinceRelease" }
@@ -309,9 +310,10 @@ paths:
       operationId: getExportDigest
       summary: The SHA-256 of the export with the same parameters
       parameters:
-        - { name: format, in: query, schema: { enum: [jsonl, xml, html, zip], default: jsonl } }
+        - { name: format, in: query, schema: { enum: [jsonl, xml, html, zip, site], default: jsonl } }
         - { name: wholeSides, in: query, description: "Reads from the history the text that a side lists as […]; needs jsonl and the present state", schema: { type: boolean, default: false } }
         - { name: allowMissing, in: query, description: "A picture that no reachable peer has gets a placeholder, instead of failing the export", schema: { type: boolean, default: false } }
+        - { $ref: "#/components/parameters/Hull" }
         - { $ref: "#/components/parameters/Release" }
         - { $ref: "#/components/parameters/AsOf" }
         - { $ref: "#/components/parameters/SinceRelease" }
@@ -379,6 +381,7 @@ paths:
       summary: The section that holds a node, without its subsections, as read-only HTML
       parameters:
         - { $ref: "#/components/parameters/Id" }
+        - { $ref: "#/components/parameters/Hull" }
         - { $ref: "#/components/parameters/Release" }
         - { $ref: "#/components/parameters/AsOf" }
         - { $ref: "#/components/parameters/SinceRelease" }
@@ -1166,6 +1169,7 @@ paths:
         `[from, to]` pairs in `excerpt`, and `matches` are such pairs in the stored text. Stored text is found at once.
         Generated words, such as keyed names, come from an index that can lag like that of /pages.
       parameters:
+        - { $ref: "#/components/parameters/Hull" }
         - { $ref: "#/components/parameters/Release" }
         - { $ref: "#/components/parameters/AsOf" }
         - { name: q, in: query, required: true, schema: { type: string } }
@@ -1174,6 +1178,58 @@ paths:
         "200":
           description: Success
           content: { application/json: { schema: { $ref: "#/components/schemas/SearchResult" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/hulls:
+    get:
+      operationId: listHulls
+      summary: The hulls of the manual
+      parameters:
+        - { $ref: "#/components/parameters/Release" }
+        - { $ref: "#/components/parameters/AsOf" }
+      responses:
+        "200":
+          description: Success
+          content: { application/json: { schema: { $ref: "#/components/schemas/Hulls" } } }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      operationId: changeHullListing
+      summary: Add a hull, or remove it
+      parameters:
+        - { $ref: "#/components/parameters/IdempotencyKey" }
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/HullRequest" } } }
+      responses:
+        "200":
+          description: Success
+          content: { application/json: { schema: { $ref: "#/components/schemas/HullReceipt" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/nodes/{id}/hulls:
+    get:
+      operationId: listHullMarkings
+      summary: The hulls of a node and of its ancestors, the innermost first
+      parameters:
+        - { $ref: "#/components/parameters/Id" }
+        - { $ref: "#/components/parameters/Release" }
+        - { $ref: "#/components/parameters/AsOf" }
+      responses:
+        "200":
+          description: Success
+          content: { application/json: { schema: { $ref: "#/components/schemas/HullMarkings" } } }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      operationId: markHulls
+      summary: Make a node apply only to some hulls
+      parameters:
+        - { $ref: "#/components/parameters/Id" }
+        - { $ref: "#/components/parameters/IdempotencyKey" }
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/HullMarkingRequest" } } }
+      responses:
+        "200":
+          description: Success
+          content: { application/json: { schema: { $ref: "#/components/schemas/HullReceipt" } } }
         default: { $ref: "#/components/responses/Error" }
   /api/v1/presence:
     get:
@@ -1281,6 +1337,7 @@ components:
       schema: { type: string }
     SinceRelease: { name: sinceRelease, in: query, description: The release to compare with, schema: { type: string } }
     SinceTime: { name: sinceTime, in: query, description: "The time to compare with, as in `asOf`", schema: { type: string } }
+    Hull: { name: hull, in: query, description: Omits the content that is marked for other hulls, schema: { type: string } }
     IdempotencyKey:
       name: Idempotency-Key
       in: header
@@ -2254,6 +2311,33 @@ components:
       type: object
       required: [items, totalCount]
       properties: { items: { type: array, items: { $ref: "#/components/schemas/Summary" }, description: The first 100 }, totalCount: { type: integer } }
+    Hulls:
+      type: object
+      required: [items]
+      properties: { items: { type: array, items: { type: string } } }
+    HullRequest:
+      type: object
+      required: [name]
+      properties: { name: { type: string, minLength: 1, maxLength: 40 }, remove: { type: boolean }, author: { type: string } }
+    HullMarkingRequest:
+      type: object
+      required: [hulls]
+      properties: { hulls: { type: array, description: Empty for all hulls, items: { type: string } }, author: { type: string } }
+    HullReceipt:
+      type: object
+      required: [edit]
+      properties: { edit: { type: string } }
+    HullMarkings:
+      type: object
+      required: [items]
+      properties: { isIndexing: { type: boolean }, items: { type: array, items: { $ref: "#/components/schemas/HullMarking" } } }
+    HullMarking:
+      allOf: [{ $ref: "#/components/schemas/Summary" }]
+      type: object
+      required: [hulls, isExcludable]
+      properties:
+        hulls: { type: array, description: Empty for all hulls, items: { type: string } }
+        isExcludable: { type: boolean, description: False if a filter keeps the node for every hull }
     RevocationRequest:
       type: object
       required: [adminKey, devices, lostSince]

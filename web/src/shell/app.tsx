@@ -8,6 +8,7 @@ import { Guide } from "./guide";
 import { handleGlobalKey } from "./keyboard";
 import { Outline } from "./outline/view";
 import { AccountControls, ReadOnlyBanner } from "./people/account-controls";
+import { HullButton } from "./publish/hulls";
 import { Viewer } from "./viewer";
 import { PanelButtons, ReviewPanel } from "./panel";
 import { Search } from "./widgets/search";
@@ -96,6 +97,7 @@ function LocationBar({ workspace }: { workspace: Workspace }) {
         <span aria-current="page">{formatTitle(section)}</span>
       </nav>
       <AvatarGroup names={neighbors.map(({ name }) => name)} limit={5} />
+      <HullButton workspace={workspace} section={section.id} />
       <ApprovalButton workspace={workspace} section={section.id} />
       <CommentButton workspace={workspace} section={section.id} />
       <IconButton

@@ -10,6 +10,7 @@ import { Icon } from "./widgets/icon";
 import { formatTitle } from "./state/wording";
 import type { Workspace } from "./state/workspace";
 import { Comparison } from "./publish/comparison";
+import { HullSelect } from "./publish/hulls";
 import { showDocument } from "./state/printing";
 import {
   BaselineSelect,
@@ -31,8 +32,11 @@ interface ViewerProps {
 
 function ViewerBar({ workspace, view, releases }: ViewerProps & { releases: Release[] }) {
   const { viewer, feedback } = workspace;
-  const stateKey = formatStateKey(view.state);
-  const scope = useMemo(() => ({ api: workspace.api.withQuery(view.state) }), [stateKey]);
+  const stateKey = `${formatStateKey(view.state)} ${view.hull}`;
+  const scope = useMemo(
+    () => ({ api: workspace.api.withQuery({ ...view.state, hull: view.hull }) }),
+    [stateKey],
+  );
   return (
     <header class="top-bar viewer-bar">
       <button class="button" onClick={() => viewer.openView(null)}>
@@ -61,6 +65,13 @@ function ViewerBar({ workspace, view, releases }: ViewerProps & { releases: Rele
         state={view.state}
         value={view.baseline}
         onChange={(baseline) => viewer.openView({ ...view, baseline })}
+      />
+      <HullSelect
+        workspace={workspace}
+        label="Hull"
+        state={view.state}
+        value={view.hull}
+        onChange={(hull) => viewer.openView({ ...view, hull })}
       />
       <button class="button" onClick={() => feedback.openDialog({ kind: "export", view })}>
         <Icon name="printer" />
@@ -132,7 +143,8 @@ function Sheet({ reply, node, onOpen }: SectionProps & { node: NodeId }) {
 export function Viewer({ workspace, view }: ViewerProps) {
   const releases = useReleases(workspace).value ?? [];
   const { value: reply, error } = useSection(workspace, view);
-  const title = formatState(view.state, releases);
+  const title =
+    formatState(view.state, releases) + (view.hull ? `, for hull ${view.hull} only` : "");
   const openNode = (node: NodeId) => workspace.viewer.openView({ ...view, node });
   return (
     <>

@@ -12,6 +12,7 @@ import {
   TOO_LONG_MESSAGE,
 } from "../state/printing";
 import { BaselineSelect, formatState, StateSelect, useReleases } from "./states";
+import { HullSelect } from "./hulls";
 import { useSection } from "./use-request";
 import type { StateView } from "../state/viewer-route";
 
@@ -48,7 +49,7 @@ export function ExportForm(props: { workspace: Workspace; view: StateView; onDon
   const [controller] = useState(() => new AbortController());
   useEffect(() => () => controller.abort(), []);
   const releases = useReleases(workspace).value ?? [];
-  const result = useSection(workspace, { ...view, baseline: null });
+  const result = useSection(workspace, { ...view, baseline: null, hull: undefined });
   const scopes = result.value ? listScopes(result.value) : [];
   const scope =
     scopes.find(({ id }) => id === (chosenNode ?? view.node)) ?? result.value?.section ?? null;
@@ -70,7 +71,7 @@ export function ExportForm(props: { workspace: Workspace; view: StateView; onDon
     });
     if (output !== "print") {
       const extension = format === "site" ? "site.zip" : format;
-      const name = `${formatTitle(node)} - ${formatState(view.state, releases)}.${extension}`;
+      const name = `${formatTitle(node)} - ${formatState(view.state, releases)}${view.hull ? ` - ${view.hull}` : ""}.${extension}`;
       saveFile(await response.blob(), name);
     } else if (!(await printDocument(await response.text()))) {
       return setProgress({ error: TOO_LONG_MESSAGE });
@@ -109,6 +110,13 @@ export function ExportForm(props: { workspace: Workspace; view: StateView; onDon
           releases={releases}
           value={view.state}
           onChange={(state) => setView({ ...view, state })}
+        />
+        <HullSelect
+          workspace={workspace}
+          label="Hull"
+          state={view.state}
+          value={view.hull}
+          onChange={(hull) => setView({ ...view, hull })}
         />
         <label class="form-field">
           <span>Output</span>

@@ -30,13 +30,13 @@ export function useRequest<Value>(
 }
 
 /** Reads the section again while it lacks a picture. */
-export function useSection(workspace: Workspace, { state, baseline, node }: StateView) {
+export function useSection(workspace: Workspace, { state, baseline, node, hull }: StateView) {
   const path = `/sections/${encodeURIComponent(node)}`;
   const [attempt, setAttempt] = useState(0);
   const result = useRequest<RenderedSection>(
     workspace,
     path,
-    createStateQuery(state, baseline),
+    { ...createStateQuery(state, baseline), hull },
     attempt,
   );
   useEffect(() => {

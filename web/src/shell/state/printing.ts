@@ -28,12 +28,13 @@ export function isRenderedFormat(format: string): boolean {
   return ["html", "site"].includes(format);
 }
 
-export function createExportQuery({ state, baseline, node }: StateView, format: string) {
+export function createExportQuery({ state, baseline, node, hull }: StateView, format: string) {
   const isRendered = isRenderedFormat(format);
   return {
     ...createStateQuery(state, isRendered ? baseline : null),
     format,
     node,
+    hull,
     allowMissing: isRendered,
   };
 }
@@ -87,7 +88,7 @@ function addFooter(status: string): void {
 }
 
 function describePrintedPage({ viewer, navigation, saveState }: Workspace): string {
-  if (viewer.view.value?.state.release) {
+  if (viewer.view.value?.state.release || viewer.view.value?.hull) {
     return `Part of ${document.querySelector(".viewer-banner strong")!.textContent}`;
   }
   const isPage = viewer.view.value === null;

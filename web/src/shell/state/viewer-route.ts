@@ -7,6 +7,8 @@ export interface StateView {
   state: ManualState;
   baseline: ManualState | null;
   node: NodeId;
+  /** The only hull whose content is shown. */
+  hull?: string;
 }
 
 function parseState(release: string | null, asOf: string | null): ManualState | null {
@@ -18,7 +20,8 @@ function parseView(): StateView | null {
   const values = new URLSearchParams(location.hash.slice(1));
   const state = parseState(values.get("release"), values.get("asOf"));
   const baseline = parseState(values.get("sinceRelease"), values.get("sinceTime"));
-  return state && { state, baseline, node: values.get("view") ?? "root" };
+  const hull = values.get("hull") ?? undefined;
+  return state && { state, baseline, node: values.get("view") ?? "root", hull };
 }
 
 /** What the read-only viewer shows. It is in the URL, so a reload never turns it into the draft. */
@@ -32,7 +35,11 @@ export class ViewerRoute {
 
   openView(view: StateView | null): void {
     const node = new URLSearchParams(location.hash.slice(1)).get("node");
-    const query = view && { ...createStateQuery(view.state, view.baseline), view: view.node };
+    const query = view && {
+      ...createStateQuery(view.state, view.baseline),
+      view: view.node,
+      hull: view.hull,
+    };
     const values = new URLSearchParams();
     for (const [name, value] of Object.entries({ node, ...query })) {
       if (value) values.set(name, value);

@@ -13,6 +13,7 @@ import keel.peer.past.StateReader;
 import keel.storage.StoredManual;
 import keel.storage.directory.DataDirectory;
 import keel.storage.past.History;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -49,6 +50,12 @@ final class ExportCommand implements Callable<Integer> {
   String node = "root";
 
   @Option(
+      names = "--hull",
+      paramLabel = "HULL",
+      description = "Omit the content that is marked for other hulls. Default: all hulls.")
+  @Nullable String hull;
+
+  @Option(
       names = "--allow-missing",
       description = "Write a placeholder for each picture that has not arrived. Default: fail.")
   boolean allowsMissing;
@@ -65,6 +72,7 @@ final class ExportCommand implements Callable<Integer> {
             + "&scope="
             + Json.getPublicName(scope)
             + PeerQuery.formatParameter("node", node)
+            + PeerQuery.formatParameter("hull", hull)
             + states.formatParameters()
             + "&allowMissing="
             + allowsMissing,
@@ -86,7 +94,7 @@ final class ExportCommand implements Callable<Integer> {
               + " use --scope manual");
     }
     ExportQuery.Export export =
-        new ExportQuery(format, scope, node, states.parseState(), states.parseBaseline())
+        new ExportQuery(format, scope, node, states.parseState(), states.parseBaseline(), hull)
             .openExport(
                 StateReader.createReadOnly(data.directory),
                 new History(manual.document(), manual.edits()));

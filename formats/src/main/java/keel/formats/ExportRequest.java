@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param statusFormatter words the approval status of a section, or returns ""; only a rendered
  *     format uses it
  * @param sideReader completes the sides of a conflict; only JSON Lines uses it
+ * @param hull the only hull whose content is exported; null for all
  */
 public record ExportRequest(
     ExportFormat format,
@@ -28,14 +29,32 @@ public record ExportRequest(
     String caption,
     ChangeBars changeBars,
     Function<Id, String> statusFormatter,
-    UnaryOperator<Conflict> sideReader) {
+    UnaryOperator<Conflict> sideReader,
+    @Nullable String hull) {
+
+  public ExportRequest(
+      ExportFormat format,
+      ExportScope scope,
+      @Nullable Id node,
+      String caption,
+      ChangeBars changeBars,
+      Function<Id, String> statusFormatter,
+      UnaryOperator<Conflict> sideReader) {
+    this(format, scope, node, caption, changeBars, statusFormatter, sideReader, null);
+  }
 
   public ExportRequest(ExportFormat format, ExportScope scope, @Nullable Id node) {
     this(format, scope, node, "", ChangeBars.NONE, _ -> "", UnaryOperator.identity());
   }
 
   public ExportRequest withSideReader(UnaryOperator<Conflict> reader) {
-    return new ExportRequest(format, scope, node, caption, changeBars, statusFormatter, reader);
+    return new ExportRequest(
+        format, scope, node, caption, changeBars, statusFormatter, reader, hull);
+  }
+
+  public ExportRequest withHull(@Nullable String name) {
+    return new ExportRequest(
+        format, scope, node, caption, changeBars, statusFormatter, sideReader, name);
   }
 
   /**
@@ -46,10 +65,10 @@ public record ExportRequest(
   public Id findRoot(DocumentView document) {
     Id root = node == null ? document.getRootId() : node;
     if (scope == ExportScope.ALL
-        && (format != ExportFormat.JSONL || !root.equals(document.getRootId()))) {
+        && (format != ExportFormat.JSONL || hull != null || !root.equals(document.getRootId()))) {
       throw new InvalidOperationException(
           InvalidOperationException.Code.BAD_REQUEST,
-          "scope all needs the format jsonl and the whole manual");
+          "scope all needs the format jsonl and the whole manual, for all hulls");
     }
     if (document.getNode(root).state() == NodeState.DELETED) {
       throw new InvalidOperationException(

@@ -25,6 +25,7 @@ import keel.formats.importer.PictureImporter;
 import keel.formats.importer.ProgressInput;
 import keel.formats.importer.XmlImporter;
 import keel.formats.jsonl.ExportScope;
+import keel.formats.jsonl.HullSubset;
 import keel.formats.jsonl.JsonLinesExporter;
 import keel.formats.jsonl.JsonLinesImporter;
 import keel.formats.picture.BlobSource;
@@ -112,7 +113,14 @@ public final class Formats {
     switch (request.format()) {
       case JSONL ->
           JsonLinesExporter.writeSubtree(
-              document, root, request.scope(), request.sideReader(), output);
+              document,
+              root,
+              request.scope(),
+              request.sideReader(),
+              request.hull() == null
+                  ? null
+                  : new HullSubset(new ManualIndex(document, root, "", request.hull())),
+              output);
       case XML ->
           XmlExporter.writeDocument(createIndex(document, root, request, blobs), blobs, output);
       case ZIP ->
@@ -163,7 +171,7 @@ public final class Formats {
 
   private static ManualIndex createIndex(
       DocumentView document, Id root, ExportRequest request, BlobSource blobs) {
-    ManualIndex index = new ManualIndex(document, root, request.caption());
+    ManualIndex index = new ManualIndex(document, root, request.caption(), request.hull());
     blobs.prepareBlobs(index.blobHashes);
     return index;
   }

@@ -113,6 +113,10 @@ class OpenApiTest {
     client.callApi("GET /edits/{id}?waitMs=1", edit, null);
     client.callApi("POST /edits/missing?waitMs=1", "", "{'edits':['" + edit + "','1-1']}");
     client.callApi("GET /export/digest?scope=all", "", null);
+    client.callApi("POST /hulls", "", "{'name':'H1'}");
+    client.callApi("POST /nodes/{id}/hulls", ids.get(4), "{'hulls':['H1']}");
+    client.callApi("GET /nodes/{id}/hulls", ids.get(4), null);
+    client.callApi("GET /hulls", "", null);
     client.callApi("GET /edits/{id}/origin", edit, null);
     client.callApi("GET /edits/{id}/holders", edit, null);
     for (String id : ids) {

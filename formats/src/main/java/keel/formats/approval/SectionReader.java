@@ -23,7 +23,6 @@ import keel.core.NodeView;
 import keel.formats.ShownContentHash;
 import keel.formats.approval.SectionContent.Defect;
 import keel.formats.approval.SectionContent.Line;
-import keel.formats.exporter.PrecedingWarnings;
 import keel.formats.presentation.Grids;
 import keel.formats.presentation.ManualTree;
 import keel.formats.presentation.Presentation;
@@ -198,7 +197,7 @@ public final class SectionReader {
       lines.add(line);
       boolean isPrinted = next.reuseDepth > 0 || tree.getOrigin(node).isPrinted();
       Id warning = next.warning;
-      if (warning == null && isPrinted && PrecedingWarnings.isWarning(node, presentation.role())) {
+      if (warning == null && isPrinted && presentation.role().isWarning(node)) {
         warning = node.id();
         emptyWarnings.add(warning);
       }

@@ -129,7 +129,9 @@ final class ElementFactory {
   private void appendNode(NodeView node, XmlNode parent, Context context, List<XmlNode> siblings) {
     XmlNode element = new XmlNode(node.type(), node.attributes());
     element.scope = context.reuseDepth > 0 ? parent.scope : layout.computeScope(node, parent.scope);
-    if (new TitleOverride(node.id(), null).equals(context.override)) {
+    if (context.presenter.hullFilter.isExcluded(node)) {
+      appendExcluded(node, parent, context, siblings);
+    } else if (new TitleOverride(node.id(), null).equals(context.override)) {
       appendChildren(node, index.readChildren(node.id()), parent, context, siblings);
     } else if (targetVocabulary == Vocabulary.S1000D
         && (modules.isStaleReference(node)
@@ -143,6 +145,28 @@ final class ElementFactory {
       appendElement(node, element, parent, context, siblings);
     } else {
       appendLeaf(node, element, parent, siblings);
+    }
+  }
+
+  /** Appends what remains of a node for other hulls: its number, and the warnings to retain. */
+  private void appendExcluded(
+      NodeView node, XmlNode parent, Context context, List<XmlNode> siblings) {
+    List<XmlNode> warnings = new ArrayList<>();
+    PrecedingWarnings.listRetainedWarnings(context.presenter, node)
+        .forEach(
+            (id, warning) -> {
+              Context inner = new Context(null, context.reuseDepth + 1, 0, warning.presenter());
+              appendNode(tree.getNode(id), parent, inner, warnings);
+              warnings.addAll(
+                  presented.createNotices(warning.listConditionNotices(id), parent.scope));
+            });
+    if (presenter.isNumberedItem(node)) {
+      XmlNode notice = createParagraph(context.presenter.hullFilter.formatNotice(), parent);
+      warnings.add(targetVocabulary == Vocabulary.S1000D ? warnings.size() : 0, notice);
+      String name = Objects.requireNonNull(presented.selectName(node, presenter.presentNode(node)));
+      siblings.add(presented.createElement(name, warnings, parent.scope));
+    } else {
+      siblings.addAll(warnings);
     }
   }
 

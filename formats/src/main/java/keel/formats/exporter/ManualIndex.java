@@ -16,6 +16,7 @@ import keel.core.Blob;
 import keel.core.Conflict;
 import keel.core.DocumentView;
 import keel.core.Id;
+import keel.core.InvalidOperationException;
 import keel.core.NodeState;
 import keel.core.NodeView;
 import keel.formats.json.Json;
@@ -43,7 +44,7 @@ import org.jspecify.annotations.Nullable;
 public final class ManualIndex {
   public final DocumentView document;
 
-  /** Names the release or date of the export; may be empty. */
+  /** Names the hull and the release or date of the export; may be empty. */
   public final String caption;
 
   /** The exported node and its ancestors, the manual's root last. */
@@ -103,11 +104,16 @@ public final class ManualIndex {
   private final Set<@Nullable Id> parentNodes = new HashSet<>();
   private int conflictCount;
 
-  /** Indexes the subtree of {@code root}. */
-  public ManualIndex(DocumentView document, Id root, String caption) {
-    this(document, root, caption, () -> TargetIndex.build(document));
+  /** Indexes the subtree of {@code root}, as it applies to {@code hull} unless that is null. */
+  public ManualIndex(DocumentView document, Id root, String caption, @Nullable String hull) {
+    this(document, root, caption, hull, () -> TargetIndex.build(document));
     List<Conflict> conflicts = document.listConflicts();
     conflicts.forEach(this::addConflict);
+    if (isRootExcluded()) {
+      throw new InvalidOperationException(
+          InvalidOperationException.Code.BAD_REQUEST,
+          "node " + root + " is marked for other hulls than " + hull);
+    }
     document.walkSubtree(root, (node, _) -> indexNode(node));
     PrecedingWarnings.listWarnings(presenter, ancestors.getFirst())
         .forEach(
@@ -119,7 +125,7 @@ public final class ManualIndex {
         .keySet()
         .forEach(warning -> document.walkSubtree(warning, (node, _) -> indexNode(node)));
     for (Conflict conflict : conflicts) {
-      if (isInSubtree(conflict.node())) {
+      if (isUnderRoot(conflict.node())) {
         conflictCount++;
       }
     }
@@ -127,9 +133,12 @@ public final class ManualIndex {
   }
 
   private ManualIndex(
-      DocumentView document, Id root, String caption, Supplier<TargetIndex> targets) {
+      DocumentView document,
+      Id root,
+      String caption,
+      @Nullable String hull,
+      Supplier<TargetIndex> targets) {
     this.document = document;
-    this.caption = caption;
     Vocabulary declared = null;
     for (Id id = root; id != null; id = ancestors.getLast().parent()) {
       ancestors.add(document.getNode(id));
@@ -139,7 +148,9 @@ public final class ManualIndex {
     }
     vocabulary = declared != null ? declared : Vocabulary.DOCBOOK5;
     presenter =
-        new Presenter(new ManualTree(document, this::annotateNode), () -> getTargetIndex(targets));
+        new Presenter(new ManualTree(document, this::annotateNode), () -> getTargetIndex(targets))
+            .selectHull(hull);
+    this.caption = presenter.hullFilter.formatCaption(caption);
   }
 
   /**
@@ -147,17 +158,24 @@ public final class ManualIndex {
    * affect.
    */
   public static ManualIndex indexSection(
-      DocumentView document, Id section, Supplier<TargetIndex> targets) {
-    ManualIndex index = new ManualIndex(document, section, "", targets);
+      DocumentView document, Id section, @Nullable String hull, Supplier<TargetIndex> targets) {
+    ManualIndex index = new ManualIndex(document, section, "", hull, targets);
     // The index's own tree would cache nodes before their conflicts are known.
     ManualTree tree = new ManualTree(document);
     document.walkSubtree(
         section,
         (node, depth) -> {
           document.getConflicts(node.id()).forEach(index::addConflict);
-          return (depth == 0 || !tree.isSection(node)) && index.indexNode(node);
+          return depth == 0 || !tree.isSection(node);
         });
+    document.walkSubtree(
+        section, (node, depth) -> (depth == 0 || !tree.isSection(node)) && index.indexNode(node));
     return index;
+  }
+
+  /** Returns whether the hull filter excludes the exported node or an ancestor of it. */
+  public boolean isRootExcluded() {
+    return presenter.hullFilter.findExcludedAncestor(ancestors.getFirst()) != null;
   }
 
   /** Returns the version as {@code GET /status} reports it. */
@@ -234,7 +252,9 @@ public final class ManualIndex {
 
   /** Returns the children of any visible node. A leaf of a whole manual is not read again. */
   List<NodeView> readChildren(Id parent) {
-    if (ancestors.size() == 1 && !parentNodes.contains(parent)) {
+    if (ancestors.size() == 1
+        && presenter.hullFilter.hull == null
+        && !parentNodes.contains(parent)) {
       return List.of();
     }
     List<NodeView> children = new ArrayList<>();
@@ -267,6 +287,9 @@ public final class ManualIndex {
 
   private boolean indexNode(NodeView node) {
     parentNodes.add(node.parent());
+    if (presenter.hullFilter.isExcluded(node)) {
+      return false;
+    }
     if (node.attributes().containsKey(Reserved.FILE)
         || node.type().equals("dmodule")
         || DitaReferences.TOPIC_REFERENCES.contains(node.type())
@@ -338,8 +361,15 @@ public final class ManualIndex {
         });
   }
 
-  /** Returns whether {@code node} is in the exported node or one of its preceding warnings. */
+  /** Returns whether the export writes {@code node} at its own position. */
   boolean isInSubtree(Id node) {
+    return isUnderRoot(node)
+        && (presenter.hullFilter.hull == null
+            || presenter.hullFilter.findExcludedAncestor(presenter.tree.getNode(node)) == null);
+  }
+
+  /** Returns whether {@code node} is in the exported node or one of its preceding warnings. */
+  private boolean isUnderRoot(Id node) {
     Id id = node;
     while (ancestors.size() > 1
         && id != null

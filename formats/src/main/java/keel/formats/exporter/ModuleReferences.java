@@ -24,14 +24,18 @@ final class ModuleReferences {
     tree = index.presenter.tree;
   }
 
-  /** Returns whether {@code node} is the reference that a moved or deleted module left behind. */
+  /**
+   * Returns whether {@code node} is the reference that a moved, deleted or excluded module left
+   * behind.
+   */
   boolean isStaleReference(NodeView node) {
     NodeView code = node.type().endsWith("mRef") ? findCode(node) : null;
-    if (code == null
-        || node.parent() == null
-        || !tree.getType(node.parent()).equals("pmEntry")
-        || isPair(node, findSibling(node, 1))) {
+    if (code == null || node.parent() == null || !tree.getType(node.parent()).equals("pmEntry")) {
       return false;
+    }
+    NodeView next = findSibling(node, 1);
+    if (next != null && isPair(node, next)) {
+      return index.presenter.hullFilter.isExcluded(next);
     } else if (node.attributes().containsKey(Reserved.FILE_REFERENCE)) {
       return true;
     }

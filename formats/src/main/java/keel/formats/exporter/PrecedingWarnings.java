@@ -9,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import keel.core.Id;
@@ -89,36 +90,54 @@ public final class PrecedingWarnings {
     for (int depth = firstDepth; depth < path.size() - 1; depth++) {
       finder.addNotices(path.get(depth), List.of());
       List<Id> siblings = tree.getChildren(path.get(depth));
+      // A list or item of this type is another procedure or step.
+      String ownType = path.get(depth + 1).type();
       finder.searchNodes(
           siblings.subList(0, siblings.indexOf(path.get(depth + 1).id())),
-          path.get(depth + 1).type());
+          (node, role) ->
+              (role == Role.STEPS || role == Role.ITEM)
+                  && (node.type().equals(ownType)
+                      || node.type().matches("(?i).*(procedure|steps?)")));
     }
     return finder.warnings;
   }
 
-  /** A list or item of {@code ownType} is another procedure or step. */
-  private void searchNodes(List<Id> nodes, String ownType) {
+  /**
+   * Returns the warnings in {@code excluded}, a subtree that a hull filter excludes, that can apply
+   * to the content after it: all but those of a whole section or procedure.
+   */
+  public static Map<Id, Warning> listRetainedWarnings(Presenter presenter, NodeView excluded) {
+    PrecedingWarnings finder = new PrecedingWarnings(presenter);
+    finder.searchNodes(
+        List.of(excluded.id()),
+        (node, role) ->
+            role == Role.STEPS
+                && node.type().matches("(?i).*procedure|steps")
+                && presenter.tree.listPath(node).stream()
+                    .noneMatch(step -> Role.fromType(step.type()) == Role.ITEM));
+    return finder.warnings;
+  }
+
+  /** Enters no section, and no node that {@code isProcedure} accepts with its role. */
+  private void searchNodes(List<Id> nodes, BiPredicate<NodeView, Role> isProcedure) {
     Deque<PendingNode> pending = new ArrayDeque<>();
     pushNodes(pending, nodes, presenter, List.of());
     while (!pending.isEmpty()) {
       PendingNode next = pending.pop();
       NodeView node = tree.getNode(next.id);
       Role role = next.presenter.findRole(node);
-      boolean isProcedure =
-          (role == Role.STEPS || role == Role.ITEM)
-              && (node.type().equals(ownType) || node.type().matches("(?i).*(procedure|steps?)"));
       Set<List<String>> visited =
           visitedConditions.computeIfAbsent(node.id(), _ -> new HashSet<>());
       List<String> outerConditions =
           visited.size() < MAX_ALTERNATIVE_COUNT ? next.conditions : List.of();
-      if (isProcedure
+      if (isProcedure.test(node, role)
           || (role == Role.SECTION && !tree.isReferencedTopic(node))
           || !presenter.isPrintedContent(node)
           || ancestors.contains(node.id())
           || !visited.add(outerConditions)) {
         continue;
       }
-      if (isWarning(node, role)) {
+      if (role.isWarning(node)) {
         addWarning(node.id(), next.presenter, outerConditions);
         continue;
       }
@@ -137,17 +156,6 @@ public final class PrecedingWarnings {
         pending.push(new PendingNode(reused.id(), reusePresenter, conditions));
       }
     }
-  }
-
-  /** Returns whether {@code node}, which has {@code role}, applies to what follows it. */
-  public static boolean isWarning(NodeView node, Role role) {
-    return role == Role.WARNING || role == Role.CAUTION || (role == Role.NOTE && isImportant(node));
-  }
-
-  private static boolean isImportant(NodeView note) {
-    return note.attributes()
-        .getOrDefault("type", note.type())
-        .matches("important|attention|notice|restriction");
   }
 
   private static void pushNodes(

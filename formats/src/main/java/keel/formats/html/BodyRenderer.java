@@ -15,6 +15,7 @@ import keel.core.NodeState;
 import keel.core.NodeView;
 import keel.core.table.Grid;
 import keel.formats.comparison.ChangeBars;
+import keel.formats.exporter.PrecedingWarnings;
 import keel.formats.exporter.TableGrids;
 import keel.formats.json.Json;
 import keel.formats.presentation.Grids;
@@ -186,6 +187,9 @@ public final class BodyRenderer {
         tasks.push(() -> renderNode(descendant, context));
       }
       return;
+    } else if (context.presenter.hullFilter.isExcluded(node)) {
+      renderExcluded(node, context, number);
+      return;
     } else if (context.reuseDepth > 0 && --remainingReusedCount <= 0) {
       renderAlert(
           remainingReusedCount == 0 ? "[Further reused content is omitted.]" : null, context);
@@ -238,6 +242,42 @@ public final class BodyRenderer {
       tasks.push(() -> renderChildren(node, presentation, inner));
     }
     renderOwnContent(node, presentation, hasTitle ? level : 0, inner);
+  }
+
+  /**
+   * Renders what remains of a node for other hulls: a notice if it has a number or a change bar,
+   * and the warnings to retain.
+   */
+  private void renderExcluded(NodeView node, Context context, @Nullable String number)
+      throws IOException {
+    Map<Id, PrecedingWarnings.Warning> warnings =
+        PrecedingWarnings.listRetainedWarnings(context.presenter, node);
+    boolean isItem = presenter.isNumberedItem(node);
+    String change = page.getChangeBars().getClassName(node.id());
+    boolean hasNotice = isItem || (!change.isEmpty() && !page.getChangeBars().isAdded(node.id()));
+    if (!hasNotice && warnings.isEmpty()) {
+      return;
+    }
+    openCellIfInTable(context.parentTag);
+    openElement("div", "class", ((isItem ? "item " : "other ") + change).strip());
+    if (isItem) {
+      texts.writeElement(
+          "span",
+          "marker",
+          context.presenter.presentNode(node).replaceNumber(number).number() + ".");
+    }
+    texts.writeElement(
+        "p", "excluded", hasNotice ? context.presenter.hullFilter.formatNotice() : "");
+    List<Task> next = new ArrayList<>();
+    warnings.forEach(
+        (id, warning) -> {
+          Context inner =
+              new Context(
+                  "div", context.level, context.reuseDepth, Table.NONE, warning.presenter());
+          next.add(() -> renderNode(tree.getNode(id), inner));
+          next.add(() -> renderNotices(warning.listConditionNotices(id)));
+        });
+    pushTasks(next);
   }
 
   private void renderReused(NodeView reference, NodeView source, Context context)

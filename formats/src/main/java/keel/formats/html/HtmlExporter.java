@@ -84,7 +84,8 @@ public final class HtmlExporter {
       for (Id child :
           childLevel > MAX_CONTENTS_LEVEL ? List.<Id>of() : tree.getChildren(node).reversed()) {
         if (Role.fromType(tree.getType(child)) == Role.OTHER
-            && presenter.isPrintedContent(tree.getNode(child))) {
+            && presenter.isPrintedContent(tree.getNode(child))
+            && !presenter.hullFilter.isExcluded(tree.getNode(child))) {
           pending.push(new ContentsEntry(child, childLevel));
         }
       }

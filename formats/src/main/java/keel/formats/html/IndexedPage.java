@@ -71,6 +71,9 @@ public class IndexedPage implements BodyRenderer.Page {
         && !tree.isSection(node)) {
       return null;
     }
+    if (presenter.hullFilter.findExcludedAncestor(node) != null) {
+      return null;
+    }
     // In a whole manual the origin answers for the ancestors.
     boolean isKnownPrinted =
         root.parent() == null

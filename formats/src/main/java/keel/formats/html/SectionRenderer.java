@@ -16,6 +16,7 @@ import keel.formats.presentation.Presenter;
 import keel.formats.presentation.TargetIndex;
 import keel.formats.xml.Reserved;
 import keel.formats.xml.TextOutput;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Renders one section as the HTML export does, for a reader who goes from section to section. A
@@ -26,11 +27,15 @@ public final class SectionRenderer {
   private final DocumentSnapshot document;
   private final Id section;
   private final ManualIndex index;
+  private final Supplier<TargetIndex> targets;
 
-  public SectionRenderer(DocumentSnapshot document, Id section, Supplier<TargetIndex> targets) {
+  /** {@code hull} selects the manual of one hull, unless it is null. */
+  public SectionRenderer(
+      DocumentSnapshot document, Id section, @Nullable String hull, Supplier<TargetIndex> targets) {
     this.document = document;
     this.section = section;
-    index = ManualIndex.indexSection(document, section, targets);
+    this.targets = targets;
+    index = ManualIndex.indexSection(document, section, hull, targets);
   }
 
   public ChangeBars findChangeBars(
@@ -39,7 +44,7 @@ public final class SectionRenderer {
         new Comparison(baseline, document, section, node -> !isSubsection(node)),
         baselineTitle,
         baselinePresenter,
-        index.presenter);
+        new Presenter(index.presenter.tree, targets)); // The baseline has no hull filter either.
   }
 
   /** Returns a style element and a body. */
@@ -63,7 +68,16 @@ public final class SectionRenderer {
     TextOutput output = new TextOutput(bytes);
     output.buffer.append(
         "<style>\n" + IndexedPage.readStyleSheet() + "</style>\n<body class=\"single-section\">\n");
-    page.renderBody(new HtmlWriter(output, blobs));
+    if (index.isRootExcluded()) {
+      String heading =
+          PageHeader.formatHeading(index.presenter, index.presenter.tree.getNode(section));
+      output.buffer.append(
+          "<h1>%s</h1>\n<p class=\"alert\">%s</p>\n"
+              .formatted(
+                  PageHeader.escapeText(heading), index.presenter.hullFilter.formatNotice()));
+    } else {
+      page.renderBody(new HtmlWriter(output, blobs));
+    }
     output.buffer.append("</body>\n");
     output.writeBuffer();
     return bytes.toString(StandardCharsets.UTF_8);

@@ -23,11 +23,13 @@ import org.jspecify.annotations.Nullable;
 public final class JsonLinesExporter {
   private JsonLinesExporter() {}
 
+  /** {@code subset} is null unless the export is for one hull. */
   public static void writeSubtree(
       DocumentView document,
       Id root,
       ExportScope scope,
       UnaryOperator<Conflict> sideReader,
+      @Nullable HullSubset subset,
       OutputStream output)
       throws IOException {
     // Listed first, so that a memory area that is not fetched fails before any output.
@@ -41,13 +43,18 @@ public final class JsonLinesExporter {
       // The first line has no parent, so that a subtree can be imported too.
       document.walkWithConflicts(
           root,
-          (node, conflicts) ->
+          (node, conflicts) -> {
+            NodeView line = subset == null ? node : subset.filterNode(node);
+            if (line != null) {
+              boolean isPlaceholder = !line.text().equals(node.text());
               writeLine(
                   json,
-                  node.id().equals(root) ? removeParent(node) : node,
+                  node.id().equals(root) ? removeParent(line) : line,
                   node.id(),
-                  conflicts.stream().map(sideReader).toList(),
-                  positions));
+                  isPlaceholder ? List.of() : conflicts.stream().map(sideReader).toList(),
+                  positions);
+            }
+          });
       for (Id memoryRoot : memoryRoots) {
         document.walkWithConflicts(
             memoryRoot,

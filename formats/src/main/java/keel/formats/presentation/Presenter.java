@@ -49,6 +49,7 @@ public final class Presenter {
   private final ItemNumbers items;
   public final Targets targets;
   public final ReferencePresenter references;
+  public final HullFilter hullFilter;
   private final TextPresenter texts;
   final EarlierImports earlierImports;
   final boolean omitsNumbers;
@@ -59,6 +60,7 @@ public final class Presenter {
   /** Null outside reused content. */
   final @Nullable ReusedNumbers reusedNumbers;
 
+  private final Supplier<TargetIndex> index;
   private final Map<String, ItemNumbers> itemsByKeyScope = new HashMap<>();
 
   /** {@code index} is called only for an imported reference, and for each. */
@@ -68,7 +70,14 @@ public final class Presenter {
 
   /** With {@code omitsNumbers}, no presentation changes when the manual is renumbered. */
   public Presenter(ManualTree tree, Supplier<TargetIndex> index, boolean omitsNumbers) {
+    this(tree, index, omitsNumbers, null);
+  }
+
+  private Presenter(
+      ManualTree tree, Supplier<TargetIndex> index, boolean omitsNumbers, @Nullable String hull) {
     this.omitsNumbers = omitsNumbers;
+    this.index = index;
+    hullFilter = new HullFilter(this, tree, hull);
     this.tree = tree;
     base = this;
     earlierImports = new EarlierImports(this, tree);
@@ -76,13 +85,16 @@ public final class Presenter {
     titles = new TitleFinder(tree);
     sections = new SectionNumbers(tree, titles);
     items = new ItemNumbers(tree, this::countItems);
-    targets = new Targets(tree, index);
+    targets = new Targets(tree, index, hullFilter);
     references = new ReferencePresenter(this, tree, targets, sections);
     texts = new TextPresenter(tree, references);
   }
 
-  private Presenter(Presenter base, String reuseKeyScope, ReusedNumbers reusedNumbers) {
+  private Presenter(
+      Presenter base, String reuseKeyScope, ReusedNumbers reusedNumbers, HullFilter hullFilter) {
     this.base = base;
+    this.hullFilter = hullFilter;
+    index = base.index;
     omitsNumbers = base.omitsNumbers;
     this.reusedNumbers = reusedNumbers;
     tree = base.tree;
@@ -109,7 +121,24 @@ public final class Presenter {
     return new Presenter(
         base,
         targets.findKeyResolutionScope(reference).keyScope(),
-        new ReusedNumbers(this, reference.holder(), reusedNumbers));
+        new ReusedNumbers(this, reference.holder(), reusedNumbers),
+        hullFilter.hull != null && hullFilter.isInAdmonition(reference.holder())
+            ? new HullFilter(base, tree, null)
+            : hullFilter);
+  }
+
+  /**
+   * Returns the presenter of the manual of {@code hull}, or this one if that is null.
+   *
+   * @throws keel.core.InvalidOperationException if the manual does not list {@code hull}
+   */
+  public Presenter selectHull(@Nullable String hull) {
+    return hull == null ? this : new Presenter(tree, index, omitsNumbers, hull);
+  }
+
+  /** Returns whether the omission of {@code node} would leave a gap in the numbers of a list. */
+  public boolean isNumberedItem(NodeView node) {
+    return Role.fromType(node.type()) == Role.ITEM && !numberNode(node).isEmpty();
   }
 
   /**
@@ -320,7 +349,7 @@ public final class Presenter {
     Deque<Iterator<Id>> pending = new ArrayDeque<>();
     NodeView source = node;
     for (int count = 0; count < MAX_SUMMARY_NODE_COUNT; count++) {
-      if (count == 0 || isPrintedContent(source)) {
+      if (count == 0 || (isPrintedContent(source) && !hullFilter.isExcluded(source))) {
         String text = formatTitle(source);
         if (text.isEmpty() && source.text().isEmpty()) {
           text = Profile.HEADINGS.getOrDefault(source.type(), "");

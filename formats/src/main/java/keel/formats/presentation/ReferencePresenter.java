@@ -323,7 +323,8 @@ public final class ReferencePresenter {
     } else if (!isBranch && (!element.isEmpty() || !keyText.isEmpty())) {
       boolean isMissing =
           link != null && link.isBroken() && keyText.isEmpty() && namesMissingTarget(element);
-      return createWords(isMissing ? " [missing target] " : keyText, link);
+      return createWords(
+          isMissing ? " [missing target] " : keyText + describeExclusion(target), link);
     }
     Targets.Target endTerm =
         element.attributes().containsKey("endterm")
@@ -339,7 +340,38 @@ public final class ReferencePresenter {
     if (target != null && target.node().state() == NodeState.DELETED) {
       text = "[missing: " + text + "]";
     }
-    return createWords(isBranch ? " Go to " + text : text, link);
+    return createWords((isBranch ? " Go to " + text : text) + describeExclusion(target), link);
+  }
+
+  /** Returns whether {@code target} is a footnote or warning, which applies where it is named. */
+  public boolean isQuotedIfExcluded(Targets.Target target) {
+    return target.mark() != null
+        ? Profile.FOOTNOTES.contains(target.mark().type())
+        : Profile.FOOTNOTES.contains(target.node().type())
+            || presenter.findRole(target.node()).isWarning(target.node());
+  }
+
+  /** Returns the words that follow a reference if the hull filter excludes its {@code target}. */
+  private String describeExclusion(Targets.@Nullable Target target) {
+    HullFilter filter = presenter.base.hullFilter;
+    NodeView excluded = target == null ? null : filter.findExcludedAncestor(target.node());
+    if (target == null || excluded == null) {
+      return "";
+    } else if (!isQuotedIfExcluded(target)) {
+      return " " + filter.formatNotice();
+    }
+    Mark mark = target.mark();
+    String content =
+        mark == null
+            ? formatContent(target)
+            : expandTarget(
+                target,
+                () ->
+                    presenter.presentMark(target.node(), mark).listFootnotes().stream()
+                        .map(span -> Objects.requireNonNull(span.note()).formatPrinted().strip())
+                        .collect(Collectors.joining(" ")),
+                ELLIPSIS);
+    return " (" + content + Wording.formatApplicability(excluded.attributes()) + ")";
   }
 
   /**

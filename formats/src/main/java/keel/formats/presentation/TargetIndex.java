@@ -1,6 +1,7 @@
 package keel.formats.presentation;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,11 @@ public final class TargetIndex {
 
   private final Map<String, Id> nodesByKey = new HashMap<>();
 
+  /** All definitions of each DITA key, in order of precedence. */
+  private final Map<String, List<Definition>> definitionsByKey = new HashMap<>();
+
+  private record Definition(Id node, int fileDepth) {}
+
   /** The DITA elements that have a {@code conaction} and name its target. */
   final List<Id> pushes = new ArrayList<>();
 
@@ -48,7 +54,6 @@ public final class TargetIndex {
     List<Origin> origins = new ArrayList<>(List.of(Origin.NONE));
     List<String> types = new ArrayList<>(List.of(""));
     List<Integer> fileDepths = new ArrayList<>(List.of(0));
-    Map<String, Integer> keyDepths = new HashMap<>();
     ManualTree tree = new ManualTree(document);
     List<Id> joinedNodes = new ArrayList<>();
     tree.getDocument()
@@ -68,9 +73,11 @@ public final class TargetIndex {
               for (String key : listKeys(node, origins.getLast(), types.getLast())) {
                 if (!key.startsWith(DITA_KEY_PREFIX)) {
                   index.nodesByKey.putIfAbsent(key, node.id());
-                } else if (fileDepth < keyDepths.getOrDefault(key, Integer.MAX_VALUE)) {
-                  keyDepths.put(key, fileDepth);
-                  index.nodesByKey.put(key, node.id());
+                } else {
+                  index
+                      .definitionsByKey
+                      .computeIfAbsent(key, _ -> new ArrayList<>(1))
+                      .add(new Definition(node.id(), fileDepth));
                 }
               }
               if (origins.getLast().vocabulary() == Vocabulary.DITA
@@ -91,6 +98,11 @@ public final class TargetIndex {
               observer.accept(node);
               return true;
             });
+    index.definitionsByKey.forEach(
+        (key, definitions) -> {
+          definitions.sort(Comparator.comparingInt(Definition::fileDepth));
+          index.nodesByKey.put(key, definitions.getFirst().node);
+        });
     for (Id id : joinedNodes) {
       NodeView node = tree.getNode(id);
       listKeys(node, tree.getOrigin(node), "")
@@ -101,6 +113,11 @@ public final class TargetIndex {
 
   @Nullable Id findNode(String key) {
     return nodesByKey.get(key);
+  }
+
+  /** Returns the definitions of the DITA key {@code key}, in order of precedence. */
+  List<Id> listDefinitions(String key) {
+    return definitionsByKey.getOrDefault(key, List.of()).stream().map(Definition::node).toList();
   }
 
   /** An empty {@code id} names the root of the file {@code scope}. */

@@ -39,6 +39,7 @@ public final class Targets {
 
   private final ManualTree tree;
   private final Supplier<TargetIndex> index;
+  private final HullFilter hullFilter;
 
   /** The instance without a {@code reuseKeyScope}. It holds the mutable state. */
   private final Targets base;
@@ -49,7 +50,8 @@ public final class Targets {
   private boolean hasMissedKey;
   private @Nullable Map<Id, List<NodeView>> pushesByTarget;
 
-  Targets(ManualTree tree, Supplier<TargetIndex> index) {
+  Targets(ManualTree tree, Supplier<TargetIndex> index, HullFilter hullFilter) {
+    this.hullFilter = hullFilter;
     this.tree = tree;
     this.index = index;
     base = this;
@@ -59,6 +61,7 @@ public final class Targets {
   Targets(Targets base, String reuseKeyScope) {
     tree = base.tree;
     index = base.index;
+    hullFilter = base.hullFilter;
     this.base = base;
     this.reuseKeyScope = reuseKeyScope;
   }
@@ -192,12 +195,33 @@ public final class Targets {
     String value = reference.findAttribute(attribute);
     // An older index may lack a definition that now takes precedence.
     base.hasMissedKey |= value != null;
-    return value == null
-        ? null
-        : findIndexed(
-            findKeyResolutionScope(reference).listKeyNames(value.split("/", 2)[0]).stream()
-                .map(TargetIndex::createDitaKey)
-                .toArray(String[]::new));
+    if (value == null) {
+      return null;
+    }
+    String[] keys =
+        findKeyResolutionScope(reference).listKeyNames(value.split("/", 2)[0]).stream()
+            .map(TargetIndex::createDitaKey)
+            .toArray(String[]::new);
+    NodeView definition = findIndexed(keys);
+    return definition == null || hullFilter.findExcludedAncestor(definition) == null
+        ? definition
+        : Objects.requireNonNullElse(findHullDefinition(keys), definition);
+  }
+
+  /** Returns the first definition of the DITA {@code keys} that the hull filter keeps, or null. */
+  private @Nullable NodeView findHullDefinition(String... keys) {
+    for (String key : keys) {
+      for (Id id : index.get().listDefinitions(key)) {
+        NodeView node = tree.findNode(id);
+        if (node != null
+            && node.state() != NodeState.DELETED
+            && TargetIndex.listKeys(node, tree.getOrigin(node), "").contains(key)
+            && hullFilter.findExcludedAncestor(node) == null) {
+          return node;
+        }
+      }
+    }
+    return null;
   }
 
   /** Returns the definition of a key, and those of the keys by which it is defined in turn. */

@@ -102,6 +102,9 @@ final class SitePlan {
 
     @Override
     public boolean enterNode(NodeView node, int depth) {
+      if (presenter.hullFilter.isExcluded(node)) {
+        return false;
+      }
       visitedCount++;
       if (contentDepth >= 0) {
         return true;

@@ -22,6 +22,11 @@ public final class EditorApi {
     router.addRoute(POST, "/outline", new OutlineResource(queries));
     router.addRoute(POST, "/locations", new LocationsResource(queries));
     router.addRoute(GET, "/search", new SearchResource(context, queries));
+    HullResource hulls = new HullResource(context, queries);
+    router.addRoute(GET, "/hulls", hulls::listHulls);
+    router.addRoute(POST, "/hulls", hulls::changeListing);
+    router.addRoute(GET, "/nodes/{id}/hulls", hulls::listMarkings);
+    router.addRoute(POST, "/nodes/{id}/hulls", hulls::markNode);
     PresenceResource presence = new PresenceResource(context);
     router.addRoute(GET, "/presence", presence::listPresences);
     router.addRoute(PUT, "/presence", presence::publishPresence);

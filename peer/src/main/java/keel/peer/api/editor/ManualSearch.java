@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -15,6 +16,7 @@ import keel.core.NodeView;
 import keel.core.document.DocumentSnapshot;
 import keel.core.document.NodeSearch;
 import keel.core.search.SearchText;
+import keel.formats.exporter.PrecedingWarnings;
 import keel.formats.presentation.ManualTree;
 import keel.formats.presentation.Presentation;
 import keel.formats.presentation.Presenter;
@@ -124,7 +126,17 @@ final class ManualSearch {
   }
 
   private boolean isMatch(Hit hit) {
-    return SearchText.containsTerms(hit.name + " " + hit.title, hit.text, terms);
+    return SearchText.containsTerms(hit.name + " " + hit.title, hit.text, terms)
+        && !isExcluded(hit.node);
+  }
+
+  private boolean isExcluded(NodeView node) {
+    NodeView excluded = presenter.hullFilter.findExcludedAncestor(node);
+    if (excluded == null) {
+      return false;
+    }
+    Set<Id> warnings = PrecedingWarnings.listRetainedWarnings(presenter, excluded).keySet();
+    return presenter.tree.listPath(node).stream().noneMatch(step -> warnings.contains(step.id()));
   }
 
   private static Hit presentHit(Presenter presenter, NodeView source, String name) {

@@ -50,6 +50,7 @@ final class SearchResource implements Handler {
     }
     int limit = exchange.getIntParameter("limit", 50, 1, MAX_HIT_COUNT);
     List<String> terms = SearchText.parseTerms(Whitespace.collapseRuns(query));
+    String hull = exchange.getQueryParameter("hull");
     StateSelector selector = StateSelector.parseState(exchange);
     if (!(selector instanceof StateSelector.Present)) {
       queries.answerOnState(
@@ -57,7 +58,13 @@ final class SearchResource implements Handler {
           selector,
           state ->
               (json, presenter) ->
-                  writeResult(json, presenter, terms, limit, state.snapshot(), state.source()));
+                  writeResult(
+                      json,
+                      presenter.selectHull(hull),
+                      terms,
+                      limit,
+                      state.snapshot(),
+                      state.source()));
       return;
     }
     DocumentSnapshot snapshot = context.replica().getDocument().createSnapshot();
@@ -68,7 +75,7 @@ final class SearchResource implements Handler {
           if (BackgroundIndex.isBuildShort(snapshot)) {
             generatedTexts.buildValue(snapshot);
           }
-          writeResult(json, presenter, terms, limit, snapshot, null);
+          writeResult(json, presenter.selectHull(hull), terms, limit, snapshot, null);
           if (generatedTexts.isOutdated(
               snapshot)) { // After the scan, so that the two do not compete.
             exchange

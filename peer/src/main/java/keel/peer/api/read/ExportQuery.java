@@ -22,13 +22,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param node a node's id, or {@code root}
  * @param baseline the state since which the export has change bars
+ * @param hull the only hull whose content is exported; null for all
  */
 public record ExportQuery(
     ExportFormat format,
     ExportScope scope,
     String node,
     StateSelector state,
-    @Nullable StateSelector baseline) {
+    @Nullable StateSelector baseline,
+    @Nullable String hull) {
   /** The opened state, and what to write of it. */
   public record Export(DocumentSnapshot snapshot, ExportRequest request) {}
 
@@ -63,6 +65,7 @@ public record ExportQuery(
             selected.caption(),
             changeBars,
             format.isRendered() ? reader.createStatusFormatter(selected, history) : _ -> "",
-            UnaryOperator.identity()));
+            UnaryOperator.identity(),
+            hull));
   }
 }

@@ -61,7 +61,8 @@ public final class ExportResource {
             exchange.getEnumParameter("scope", ExportScope.MANUAL, ExportScope.values()),
             Objects.requireNonNullElse(exchange.getQueryParameter("node"), "root"),
             StateSelector.parseState(exchange),
-            StateSelector.parseBaseline(exchange));
+            StateSelector.parseBaseline(exchange),
+            exchange.getQueryParameter("hull"));
     boolean hasWholeSides = "true".equals(exchange.getQueryParameter("wholeSides"));
     if (hasWholeSides
         && !(query.format() == ExportFormat.JSONL

@@ -45,6 +45,7 @@ final class SectionResource implements Handler {
   public void handleRequest(Exchange exchange) {
     StateSelector selector = StateSelector.parseState(exchange);
     StateSelector baseline = StateSelector.parseBaseline(exchange);
+    String hull = exchange.getQueryParameter("hull");
     PastStates states = context.pastStates();
     Id id =
         RequestIds.parseNodeId(
@@ -54,11 +55,12 @@ final class SectionResource implements Handler {
         exchange,
         history -> {
           SelectedState state = states.openState(selector, history);
-          Presenter presenter = queries.createPresenter(state);
+          Presenter presenter = queries.createPresenter(state).selectHull(hull);
           NodeView node = findNearestNode(state.snapshot(), history.present(), id);
           NodeView section = presenter.tree.findSection(node);
           SectionRenderer renderer =
-              new SectionRenderer(state.snapshot(), section.id(), () -> queries.getTargets(state));
+              new SectionRenderer(
+                  state.snapshot(), section.id(), hull, () -> queries.getTargets(state));
           SelectedState earlier = baseline == null ? null : states.openState(baseline, history);
           String html =
               renderer.renderSection(
@@ -70,7 +72,8 @@ final class SectionResource implements Handler {
                   blobs);
           exchange.sendJson(
               json -> {
-                json.writeStringField("caption", state.caption());
+                json.writeStringField(
+                    "caption", presenter.hullFilter.formatCaption(state.caption()));
                 json.writeBooleanField(
                     "isDateAmbiguous",
                     state.isAmbiguous() || (earlier != null && earlier.isAmbiguous()));
@@ -156,7 +159,9 @@ final class SectionResource implements Handler {
         .walkSubtree(
             section.id(),
             (node, depth) -> {
-              if (depth == 0 || !presenter.isPrintedContent(node)) {
+              if (depth == 0
+                  || !presenter.isPrintedContent(node)
+                  || presenter.hullFilter.isExcluded(node)) {
                 return depth == 0;
               }
               if (filter.test(node)) {

@@ -1,0 +1,335 @@
+package keel.formats;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static keel.formats.SourceFixture.extractText;
+import static keel.formats.SourceFixture.formatBook;
+import static keel.formats.SourceFixture.formatMap;
+import static keel.formats.SourceFixture.formatTask;
+import static keel.formats.SourceFixture.formatTopic;
+import static keel.formats.XmlFixture.applyEdit;
+import static keel.formats.XmlFixture.findNode;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import keel.core.Id;
+import keel.core.NodeContent;
+import keel.core.NodeView;
+import keel.core.document.Document;
+import keel.formats.jsonl.ExportScope;
+import keel.formats.picture.BlobSource;
+import keel.formats.presentation.Hulls;
+import keel.formats.presentation.ManualTree;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Each manual has the hulls H1, H2 and H3, and is exported for H2. */
+class HullFilterTest {
+  @TempDir Path directory;
+
+  @Test
+  void everyFormatOmitsOtherHullsAndKeepsTheStepNumbers() throws Exception {
+    Document document =
+        importChapter(
+            """
+            <procedure><step><para>Drain; see <xref linkend='shim'/>.</para></step>
+            <step xml:id='shim' condition='H1;H3'><para>Fit the shim.</para></step>
+            <step xml:id='last' condition='H1;H2'><para>Torque as in <xref linkend='last'/>.</para></step></procedure>
+            <para condition='H1;tug'>Unknown value.</para>
+            <section condition='H1'><title>Thruster</title><para>Grease.</para></section>
+            """);
+
+    assertThat(readExports(document))
+        .allSatisfy(
+            (format, text) ->
+                assertThat(text)
+                    .as("%s", format)
+                    .contains(
+                        "2. [Not for hull H2] 3. [condition: H1;H2] Torque as in Step 3.",
+                        "Unknown value.")
+                    .doesNotContain("Fit the shim", "Thruster", "Grease"));
+    assertThat(readExports(document).get(ExportFormat.HTML))
+        .contains("For hull H2 only", "see Step 2 [Not for hull H2].");
+    assertThat(exportText(document, ExportFormat.HTML)).contains("content: \"For hull H2 only.");
+    assertThat(exportText(document, ExportFormat.SITE)).doesNotContain("Thruster", "shim.");
+    assertThat(exportText(document, ExportFormat.JSONL)).contains("\"filteredForHull\":\"H2\"");
+    String xml = exportText(document, ExportFormat.XML);
+    assertThat(xml).contains("edition=\"For hull H2 only\"");
+    XmlFixture.assertValidDocBook(5, List.of(Files.writeString(directory.resolve("h2.xml"), xml)));
+  }
+
+  @Test
+  void warningStaysUnlessItsWholeSectionOrProcedureIsExcluded() throws Exception {
+    Document document =
+        importChapter(
+            """
+            <warning condition='H1'><para>Asbestos.</para></warning>
+            <caution><para>Hot.</para><para condition='H1'>Very hot.</para></caution>
+            <sidebar condition='H3'><important><para>Lock out.</para></important></sidebar>
+            <note condition='H1'><para>Remark.</para></note>
+            <procedure><step condition='H1'><para>Open the tank.</para><warning><para>Fumes.</para></warning></step>
+            <step><para>Weld.</para></step></procedure>
+            <procedure condition='H1'><step><warning><para>Thruster turns.</para></warning></step></procedure>
+            """);
+
+    assertThat(readExports(document))
+        .allSatisfy(
+            (format, text) ->
+                assertThat(text)
+                    .as("%s", format)
+                    .containsSubsequence(
+                        "Asbestos.", "Very hot.", "Lock out.", "Fumes.", "2. Weld.")
+                    .contains("[condition: H1]", "[condition: H3]")
+                    .doesNotContain("Remark", "Thruster"));
+    assertThat(readExports(document).get(ExportFormat.HTML))
+        .contains("About “Fumes.”: Part of content marked [condition: H1]")
+        .doesNotContain("Open the tank");
+    XmlFixture.assertValidDocBook(
+        5,
+        List.of(
+            Files.writeString(
+                directory.resolve("h2.xml"), exportText(document, ExportFormat.XML))));
+  }
+
+  @Test
+  void referenceQuotesAnExcludedWarningOrFootnote() throws IOException {
+    Document document =
+        importChapter(
+            """
+            <para>Use 50 Nm<footnoteref linkend='dry'/>. Heed <link linkend='gas'>the warning</link>.</para>
+            <para condition='H1'>Use 60 Nm<footnote xml:id='dry'><para>Dry threads.</para></footnote></para>
+            <section condition='H1'><title>Tank</title><warning xml:id='gas'><para>Gas.</para></warning></section>
+            """);
+
+    assertThat(readExports(document))
+        .allSatisfy(
+            (format, text) -> assertThat(text).as("%s", format).contains("Dry threads.", "Gas."));
+    assertThat(readExports(document).get(ExportFormat.HTML)).doesNotContain("60 Nm", "Tank");
+  }
+
+  @Test
+  void tableLosesOnlyRowsThatNoOtherCellDependsOn() throws IOException {
+    Document document =
+        importChapter(
+            """
+            <informaltable><tgroup cols='2'><thead><row condition='H1'><entry>Bolt</entry><entry>Nm</entry></row></thead><tbody>
+            <row condition='H1'><entry>M8</entry><entry morerows='1'>25</entry></row><row><entry>M9</entry></row>
+            <row condition='H1'><entry>M10</entry><entry>49</entry></row>
+            <row><entry condition='H1'>M12</entry><entry>85</entry></row>
+            </tbody></tgroup></informaltable>
+            """);
+
+    assertThat(readExports(document))
+        .allSatisfy(
+            (format, text) ->
+                assertThat(text)
+                    .as("%s", format)
+                    .containsSubsequence("Bolt", "M8", "25", "M9", "M12 [condition: H1]", "85")
+                    .doesNotContain("M10"));
+  }
+
+  @Test
+  void ditaKeepsReusedContentOfAnExcludedTopicAndResolvesKeysForTheHull() throws Exception {
+    String key =
+        "<keydef keys='torque' product='%s'><topicmeta><keywords><keyword>%s Nm</keyword></keywords></topicmeta></keydef>";
+    Document document =
+        importSources(
+            "map.ditamap",
+            formatMap(
+                key.formatted("H1", 50)
+                    + key.formatted("H2 H3", 60)
+                    + "<topicref href='Safety.dita' product='H1'/><topicref href='Fit.dita'/><topicref href='Fan.dita'/>"),
+            "Safety.dita",
+            formatTopic("Safety", "<note id='live' type='warning'><p>Live wires.</p></note>"),
+            "Fan.dita",
+            formatTopic("Fan", "<p>Belt.</p>").replace("<topic ", "<topic product='H3' "),
+            "Fit.dita",
+            formatTask(
+                "Fit",
+                """
+                <steps><step product='H1'><cmd>Shim.</cmd></step>
+                <step><note conref='Safety.dita#Safety/live'/><cmd>Torque to <keyword keyref='torque'/>.</cmd></step></steps>
+                """));
+
+    assertThat(readExports(document))
+        .allSatisfy(
+            (format, text) ->
+                assertThat(text)
+                    .as("%s", format)
+                    .containsSubsequence("1. [Not for hull H2] 2.", "Live wires.", "60 Nm")
+                    .doesNotContain("50 Nm", "Shim", "Belt"));
+    Map<String, String> files =
+        XmlFixture.readArchive(exportBytes(document, ExportFormat.ZIP, null));
+    assertThat(files).containsOnlyKeys("map.ditamap", "Fit.dita");
+    XmlFixture.assertValidDita(XmlFixture.writeFiles(files, directory.resolve("h2")));
+  }
+
+  @Test
+  void publicationDoesNotListAnExcludedModule() throws IOException {
+    String content = "<description><para>%s</para></description>";
+    Document document =
+        importSources(
+            "pm.xml",
+            SourceFixture.formatPublication("040", "041"),
+            "first.xml",
+            XmlFixture.formatModule("040", "001", content.formatted("Impeller.")),
+            "second.xml",
+            XmlFixture.formatModule("041", "001", content.formatted("Strainer.")));
+    markNode(document, SourceFixture.listIds(document, "dmodule").getFirst(), "H1");
+
+    assertThat(exportText(document, ExportFormat.ZIP))
+        .contains("Strainer.")
+        .doesNotContain("Impeller.", "infoCode=\"040\"");
+  }
+
+  @Test
+  void markingKeepsOtherConditionsAndRejectsUnknownHulls() throws IOException {
+    Document document = importChapter("<para condition='expert'>Tune.</para>");
+    Id paragraph = findNode(document, "Tune.").id();
+
+    markNode(document, paragraph, "H3", "H1");
+    assertThat(document.getNode(paragraph).attributes())
+        .isEqualTo(Map.of("condition", "expert", "product", "H1;H3"));
+    assertThatThrownBy(() -> exportBytes(document, ExportFormat.HTML, paragraph))
+        .hasMessageContaining("is marked for other hulls than H2");
+    markNode(document, paragraph);
+    assertThat(document.getNode(paragraph).attributes())
+        .isEqualTo(Map.of("condition", "expert", "product", ""));
+    assertThatThrownBy(() -> markNode(document, paragraph, "H4"))
+        .hasMessageContainingAll("H4", "[H1, H2, H3]");
+    assertThatThrownBy(() -> Hulls.planListing(document, "H 4", true))
+        .hasMessageContaining("without spaces");
+    applyEdit(document, Hulls.planListing(document, "H2", false));
+    assertThatThrownBy(() -> exportText(document, ExportFormat.JSONL))
+        .hasMessageContainingAll("H2", "[H1, H3]");
+  }
+
+  /** A warning applies to each later step, unless a section or procedure around it has ended. */
+  @Test
+  void everyKeptStepOfARandomManualFollowsItsWarnings() throws IOException {
+    int retainedCount = 0;
+    for (int seed = 0; seed < 60; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      Document document =
+          addHulls(XmlFixture.createDocument(createRandomNode(random, "book", 0, new int[1])));
+      Map<ExportFormat, String> exports = readExports(document);
+      ManualTree tree = new ManualTree(document);
+      List<NodeView> warnings = new ArrayList<>();
+      for (NodeView node : XmlFixture.listNodes(document)) {
+        List<NodeView> path = tree.listPath(node);
+        if (node.type().equals("warning")) {
+          warnings.add(node);
+        } else if (node.type().equals("step") && !isForOtherHulls(path)) {
+          for (NodeView warning : warnings) {
+            List<NodeView> scopes =
+                tree.listPath(warning).stream()
+                    .filter(step -> step.type().matches("section|procedure"))
+                    .toList();
+            if (path.containsAll(scopes)) {
+              retainedCount += isForOtherHulls(tree.listPath(warning)) ? 1 : 0;
+              assertThat(exports.values())
+                  .as("seed %d", seed)
+                  .allSatisfy(
+                      text -> assertThat(text).containsSubsequence(warning.text(), node.text()));
+            }
+          }
+        } else if (node.type().equals("step")) {
+          assertThat(exports.get(ExportFormat.HTML) + exports.get(ExportFormat.XML))
+              .as("seed %d", seed)
+              .doesNotContain(node.text());
+        }
+      }
+    }
+    assertThat(retainedCount).isGreaterThan(100);
+  }
+
+  private static boolean isForOtherHulls(List<NodeView> path) {
+    return path.stream().anyMatch(node -> "H1".equals(node.attributes().get("condition")));
+  }
+
+  private static NodeContent createRandomNode(
+      SplittableRandom random, String type, int depth, int[] nodeCount) {
+    List<String> childTypes =
+        switch (type) {
+          case "book" -> List.of("section");
+          case "section" -> List.of("section", "warning", "sidebar", "procedure", "procedure");
+          case "procedure", "step" -> List.of("step", "step", "warning", "sidebar");
+          case "sidebar" -> List.of("warning");
+          default -> List.of();
+        };
+    String text = type.matches("step|warning") ? type + " " + nodeCount[0]++ + " ends" : "";
+    List<NodeContent> children = new ArrayList<>();
+    for (int count = childTypes.isEmpty() || depth == 4 ? 0 : 3; count > 0; count--) {
+      String childType = childTypes.get(random.nextInt(childTypes.size()));
+      children.add(createRandomNode(random, childType, depth + 1, nodeCount));
+    }
+    Map<String, String> attributes =
+        depth > 0 && random.nextInt(3) == 0
+            ? Map.of("condition", random.nextBoolean() ? "H1" : "H1;H2")
+            : Map.of();
+    return new NodeContent(type, "", text, attributes, List.of(), children);
+  }
+
+  private Document importChapter(String content) throws IOException {
+    return importSources(
+        "book.xml", formatBook("<chapter><title>Pumps</title>" + content + "</chapter>"));
+  }
+
+  private Document importSources(String... pathsAndContents) throws IOException {
+    return addHulls(SourceFixture.importSources(directory, pathsAndContents));
+  }
+
+  private static Document addHulls(Document document) {
+    List.of("H1", "H2", "H3")
+        .forEach(hull -> applyEdit(document, Hulls.planListing(document, hull, true)));
+    return document;
+  }
+
+  private static void markNode(Document document, Id node, String... hulls) {
+    Hulls.readHulls(document)
+        .planMarking(new ManualTree(document), document.getNode(node), List.of(hulls))
+        .forEach(operation -> applyEdit(document, operation));
+  }
+
+  /** Returns the text of each rendered export, and that of an import of each other one. */
+  private Map<ExportFormat, String> readExports(Document document) throws IOException {
+    Map<ExportFormat, String> texts = new LinkedHashMap<>();
+    texts.put(ExportFormat.HTML, extractText(exportText(document, ExportFormat.HTML)));
+    texts.put(
+        ExportFormat.SITE,
+        XmlFixture.readArchive(exportBytes(document, ExportFormat.SITE, null)).entrySet().stream()
+            .filter(file -> file.getKey().matches("index.html|pages/.*"))
+            .map(file -> extractText(file.getValue()))
+            .collect(Collectors.joining(" ")));
+    for (ExportFormat format : List.of(ExportFormat.XML, ExportFormat.JSONL)) {
+      Path file = Files.writeString(directory.resolve("export"), exportText(document, format));
+      texts.put(format, SourceFixture.printText(XmlFixture.importDocument(file)));
+    }
+    return texts;
+  }
+
+  private static String exportText(Document document, ExportFormat format) throws IOException {
+    return new String(exportBytes(document, format, null), UTF_8);
+  }
+
+  private static byte[] exportBytes(Document document, ExportFormat format, @Nullable Id root)
+      throws IOException {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    Formats.exportDocument(
+        document,
+        new ExportRequest(format, ExportScope.MANUAL, root).withHull("H2"),
+        BlobSource.EMPTY,
+        output);
+    return output.toByteArray();
+  }
+}

@@ -1,0 +1,84 @@
+import { readFile } from "node:fs/promises";
+import { createManual, createParagraph } from "../page/support";
+import { expect, test, waitUntilSaved } from "../support/fixtures";
+import { runKeel } from "../support/peer";
+import { downloadExport, openExportDialog } from "../support/publish";
+
+const MANUAL = createManual({
+  type: "procedure",
+  children: [
+    {
+      type: "step",
+      children: [createParagraph("Open the tank."), { type: "warning", text: "Fumes." }],
+    },
+    { type: "step", text: "Weld the tank." },
+  ],
+});
+
+test("an author marks a step, and the other hull's page, search, print and export omit it", async ({
+  startPeers,
+  openEditor,
+}, info) => {
+  const [peer] = await startPeers(MANUAL, 1);
+  const page = await openEditor(peer, "Ada", await peer.findNodeId("Pumps"));
+  const text = page.getByRole("textbox", { name: "Section text" });
+  await text.getByText("Open the tank.").click();
+  await page.getByRole("button", { name: "Hulls" }).click();
+  const dialog = page.getByRole("dialog", { name: "Hulls" });
+  await dialog.getByLabel("New hull").fill("H 1");
+  await page.keyboard.press("Enter");
+  await expect(dialog).toContainText("without spaces");
+  for (const hull of ["H-101", "H-102", "H-103"]) {
+    await dialog.getByLabel("New hull").fill(hull);
+    await dialog.getByRole("button", { name: "Add" }).click();
+    await expect(dialog.getByRole("checkbox", { name: hull })).toBeVisible();
+  }
+  await dialog.getByRole("button", { name: "Remove H-103" }).click();
+  await expect(dialog.getByRole("checkbox")).toHaveCount(2);
+  await dialog.getByRole("checkbox", { name: "H-101" }).check();
+  await page.screenshot({ path: info.outputPath("dialog.png") });
+  await dialog.getByRole("button", { name: "Mark" }).click();
+  await expect(text).toContainText("[condition: H-101]");
+  await text.getByText("Weld the tank.").click();
+  await page.keyboard.press("Control+z");
+  await expect(text).not.toContainText("H-101");
+  await page.keyboard.press("Control+y");
+  await expect(text).toContainText("[condition: H-101]");
+  await waitUntilSaved(page);
+
+  await page.getByRole("button", { name: "Hulls" }).click();
+  await dialog.getByLabel("Read the manual of one hull").selectOption("H-102");
+  await page.reload();
+  const sheet = page.locator("#viewer-sheet body");
+  await expect(page.locator(".viewer-banner")).toContainText("for hull H-102 only");
+  await expect(sheet).toContainText(/1\.\s*\[Not for hull H-102\][^]*Fumes[^]*2\.\s*Weld/);
+  await expect(sheet).not.toContainText("Open the tank.");
+  await page.screenshot({ path: info.outputPath("viewer.png") });
+  await page.locator("#search-field").fill("tank");
+  await expect(page.locator(".search-results").getByRole("option")).toHaveText([/Weld the tank/]);
+  await page.keyboard.press("Escape");
+
+  const printed = await page.evaluate(() => {
+    dispatchEvent(new Event("beforeprint"));
+    const content = document.querySelector(".printout")!.shadowRoot!.textContent;
+    const footer = Array.from(document.adoptedStyleSheets[0]!.cssRules, (rule) => rule.cssText);
+    dispatchEvent(new Event("afterprint"));
+    return { content, footer: footer.join() };
+  });
+  expect(printed.content).toContain("[Not for hull H-102]");
+  expect(printed.footer).toContain("For hull H-102 only");
+
+  const download = await downloadExport(
+    await openExportDialog(page, { Output: "Web page (HTML)" }),
+  );
+  expect(download.suggestedFilename()).toBe("1.1 Pumps - Current draft - H-102.html");
+  expect(await readFile(await download.path(), "utf8")).toContain("[Not for hull H-102]");
+  await page.getByRole("combobox", { name: "Hull" }).selectOption("H-101");
+  await expect(sheet).toContainText("Open the tank.");
+
+  const command = ["export", "--data", peer.dataDirectory, "--format", "xml", "--hull", "H-102"];
+  const fromRunningPeer = await runKeel(...command);
+  expect(fromRunningPeer).toContain("[Not for hull H-102]");
+  await peer.kill();
+  expect(await runKeel(...command)).toBe(fromRunningPeer);
+});
