@@ -164,3 +164,30 @@ test("a key continues a first key that the undo of an Enter has revealed", async
     expect([...(await ann.listSides()), ...(await readTexts(ann.page))]).toContain(`48 ${text}`);
   }
 });
+
+test("the undo of a hidden line's Enter returns the caret behind that line", async ({
+  openRemoteTypists,
+  pressConcurrentKeys,
+}) => {
+  const [ann, bo] = await openRemoteTypists("50 bar", "60 bar");
+
+  // The order of the site ids decides the order of the lines, so each typist undoes once.
+  for (const [text, typist, colleague] of [
+    ["50 bar", ann, bo],
+    ["60 bar", bo, ann],
+  ] as const) {
+    for (const each of [ann, bo]) await each.selectText(`|${text}`);
+    await pressConcurrentKeys([typist, "M"], [colleague, "4"]);
+    await expect.poll(() => readTexts(typist.page)).toContain(`4${text}`);
+    await typist.typeText("8 ");
+    await colleague.typeText("8");
+    await typist.typeText("\n");
+    await colleague.typeText(" \n");
+
+    await typist.undoStep();
+    await typist.typeText("x ");
+  }
+
+  const words = (await ann.readSectionText()).split(/\s+/);
+  expect(words.toSorted().join(" ")).toBe("48 48 50 60 M8 M8 bar bar x x");
+});

@@ -26,7 +26,7 @@ import type { Junctions } from "../commands/junctions";
 import { insertText } from "../commands/text-commands";
 import type { EditedValue } from "../commands/value-marks";
 import { findCaretPosition, findRevealedKey, renewRun, startRun } from "../commands/typing-run";
-import type { TypingRun } from "../commands/typing-run";
+import { continuesHiddenKey, type TypingRun } from "../commands/typing-run";
 import { createAnchor, createTextPosition, isSameField } from "../model/anchors";
 import { resolveSelectionEnd, skipInsertedWordPart } from "../model/anchors";
 import type { AnchoredSelection, Field, Position } from "../model/anchors";
@@ -535,7 +535,9 @@ export class Editor {
       const previous = isTyping ? this.typing : null;
       const continues =
         previous && (this.composition || timeMillis - previous.timeMillis < TYPING_STEP_MILLIS);
-      const group = continues ? previous.group : this.history.beginStep(textEnd ?? this.selection);
+      const group = continues
+        ? previous.group
+        : this.history.beginStep(undoCaret ?? this.selection);
       this.typing = isTyping ? { group, timeMillis } : null;
       return group;
     });
@@ -544,12 +546,21 @@ export class Editor {
       (end) => isSameField(end, draft.to) && end.offset === draft.to.offset,
     );
     if (isAtCaret && this.caretRun?.selection === this.selection) draft.run = this.caretRun.run;
-    const textEnd = isTyping ? undefined : this.findTextEnd(draft);
+    const undoCaret = isTyping
+      ? undefined
+      : (this.findHiddenCaret(draft) ?? this.findTextEnd(draft));
     draft.isSelectionAltered = isSelectionAltered(this.chosenFields, draft.getExtent());
     draft.junctions = findJunctions(this.session.model, this.selection, ...range);
     draft.editedValue = this.editedValue;
     draft.confirmedDeletion = this.deletionPrompt.confirmedSize;
     return draft;
+  }
+
+  /** Returns the caret of the user's own version, if the page shows a colleague's side before it. */
+  private findHiddenCaret({ run, model, node, to }: Draft): AnchoredSelection | undefined {
+    if (!run || !continuesHiddenKey(run, model, node, to.offset)) return;
+    const anchor = structuredClone(run.ownVersion!.anchor);
+    return { anchor, head: anchor };
   }
 
   /** Returns the end of the text, if only a colleague's latest keys follow the caret of `draft`. */
