@@ -2,7 +2,7 @@
 import { readFile, rm } from "node:fs/promises";
 import type { Page } from "@playwright/test";
 import type { NewNode } from "../../src/api/types";
-import { createParagraph, createTable } from "../page/support";
+import { createManual, createParagraph, createTable } from "../page/support";
 import { extractArchive } from "../support/archive";
 import { expect, test } from "../support/fixtures";
 import type { TestPeer } from "../support/peer";
@@ -143,6 +143,19 @@ test("search finds words and numbers as they are typed", async ({ startPeers, pa
   await page.getByRole("link", { name: "Test at 10^(5) Pa." }).tap();
   await expect(page.locator(":target sup")).toHaveText("5");
   await expect(page.getByText("The casing is hot.")).toBeInViewport();
+});
+
+test("a result opens its row in a long table", async ({ startPeers, page }, info) => {
+  const rows = Array.from({ length: 2000 }, (_, index) => [
+    `PN-${index}`,
+    "Hex bolt",
+    `${index} Nm`,
+  ]);
+  const [peer] = await startPeers(createManual(createTable(...rows)), 1);
+  await page.goto(`${await exportSite(peer, info.outputPath("site"))}index.html`);
+  await searchSite(page, "PN-1500");
+  await page.getByRole("link", { name: "PN-1500" }).tap();
+  await expect(page.getByText("1500 Nm")).toBeInViewport();
 });
 
 test("search reports a missing data file instead of no results", async ({

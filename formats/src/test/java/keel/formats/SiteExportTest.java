@@ -134,6 +134,33 @@ class SiteExportTest {
         .contains("Lift.", "Use two.");
   }
 
+  @Test
+  void chunksOfALongTableRepeatItsHeadingAndDivideNoMergedCell() throws IOException {
+    String rows =
+        "<row><entry morerows='2'>Span</entry><entry>1</entry></row><row><entry>2</entry></row><row><entry>3</entry></row>";
+    Document document =
+        SourceFixture.importSources(
+            directory,
+            "book.xml",
+            formatBook(
+                "<informaltable><tgroup cols='2'><thead><row><entry>Bolt</entry><entry>Nm</entry></row></thead><tbody>"
+                    + rows.repeat(400)
+                    + "</tbody></tgroup></informaltable>"));
+    String page = exportSite(document, document.getRootId(), ChangeBars.NONE).get("index.html");
+    List<String> tables =
+        Pattern.compile("(?s)<table.*?</table>")
+            .matcher(page)
+            .results()
+            .map(match -> extractText(match.group()))
+            .toList();
+
+    assertThat(tables)
+        .hasSizeGreaterThan(3)
+        .allMatch(text -> text.matches("Bolt Nm( Span 1 2 3)+"));
+    assertThat(page.split("Span", -1)).hasSize(401);
+    assertThat(page.split("<div", -1)).hasSameSizeAs(page.split("</div>", -1));
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {

@@ -18,6 +18,9 @@ final class SearchIndex {
   private static final int SHARD_LENGTH = 48 << 10;
   private static final int MAX_SEGMENT_BYTES = 8 << 20;
 
+  /** Positions let a query reject most entries in which the tokens of a term are not adjacent. */
+  private static final int POSITION_COUNT = 26;
+
   /** The heap that a token takes apart from its postings. */
   private static final int TOKEN_BYTES = 160;
 
@@ -26,10 +29,15 @@ final class SearchIndex {
   /** The text of {@code section}, without its subsections. */
   record Entry(SitePlan.Section section, List<Line> lines) {}
 
-  /** The differences between successive postings, in base 36 and separated by spaces. */
+  /**
+   * Each posting is its difference from the previous one in lower-case base 36, and then one
+   * capital letter for each distinct position of the token in the entry, modulo {@link
+   * #POSITION_COUNT}.
+   */
   private static final class Postings {
-    final StringBuilder deltas = new StringBuilder();
+    final StringBuilder encoded = new StringBuilder();
     int lastPosting = -2;
+    int lastPositionMask;
   }
 
   private final DataScripts scripts;
@@ -38,6 +46,7 @@ final class SearchIndex {
   private final List<Entry> pendingEntries = new ArrayList<>();
   private int pendingLength;
   private int entryCount;
+  private int position;
 
   /** The first and last token of each index shard. */
   private final List<String[]> tokenRanges = new ArrayList<>();
@@ -70,17 +79,23 @@ final class SearchIndex {
 
   private void indexText(String text, int posting) {
     pendingLength += text.length();
-    SearchTokens.forEachToken(
-        text,
-        token -> {
-          Postings postings = segment.computeIfAbsent(token, _ -> new Postings());
-          if (postings.lastPosting / 2 != posting / 2) {
-            String delta = Integer.toString(posting - Math.max(0, postings.lastPosting), 36);
-            segmentBytes += postings.deltas.isEmpty() ? TOKEN_BYTES : delta.length() + 1;
-            postings.deltas.append(postings.deltas.isEmpty() ? "" : " ").append(delta);
-            postings.lastPosting = posting;
-          }
-        });
+    SearchTokens.forEachToken(text, token -> indexToken(token, posting));
+  }
+
+  private void indexToken(String token, int posting) {
+    Postings postings = segment.computeIfAbsent(token, _ -> new Postings());
+    int formerLength = postings.encoded.length();
+    if (postings.lastPosting / 2 != posting / 2) {
+      postings.encoded.append(Integer.toString(posting - Math.max(0, postings.lastPosting), 36));
+      postings.lastPosting = posting;
+      postings.lastPositionMask = 0;
+    }
+    position = (position + 1) % POSITION_COUNT;
+    if ((postings.lastPositionMask & (1 << position)) == 0) {
+      postings.lastPositionMask |= 1 << position;
+      postings.encoded.append((char) ('A' + position));
+    }
+    segmentBytes += formerLength == 0 ? TOKEN_BYTES : postings.encoded.length() - formerLength;
   }
 
   /** An entry is {@code [heading, href, heading of the parent, [[line number, text], ...]]}. */
@@ -117,7 +132,7 @@ final class SearchIndex {
     for (Map.Entry<String, Postings> token :
         segment.entrySet().stream().sorted(Map.Entry.comparingByKey()).toList()) {
       shard.add(token);
-      shardLength += token.getKey().length() + token.getValue().deltas.length();
+      shardLength += token.getKey().length() + token.getValue().encoded.length();
       if (shardLength >= SHARD_LENGTH) {
         writeIndexShard(shard);
         shard.clear();
@@ -138,7 +153,7 @@ final class SearchIndex {
           json.writeStartArray();
           for (Map.Entry<String, Postings> token : tokens) {
             json.writeArray(
-                new String[] {token.getKey(), token.getValue().deltas.toString()}, 0, 2);
+                new String[] {token.getKey(), token.getValue().encoded.toString()}, 0, 2);
           }
           json.writeEndArray();
         });
@@ -148,6 +163,7 @@ final class SearchIndex {
   private void writeManifest(JsonGenerator json) throws IOException {
     json.writeStartObject();
     json.writeStringField("tokenPattern", SearchTokens.PATTERN.pattern());
+    json.writeNumberField("entryCount", entryCount);
     json.writeNumberField("maxTokenLength", SearchTokens.MAX_LENGTH);
     json.writeObjectFieldStart("foldedCharacters");
     for (Map.Entry<Character, String> folding : SearchTokens.FOLDED_CHARACTERS.entrySet()) {

@@ -113,7 +113,9 @@ public final class SiteExporter {
     TextOutput output = new TextOutput(bytes);
     output.buffer.append(formatStart(header, page, ""));
     output.buffer.append(header.formatTitleBlock(formatPath(page)));
-    PageWriter writer = new PageWriter(output, pictures, page.baseUrl, plan, section);
+    LineCollector writer =
+        new LineCollector(
+            new ChunkWriter(pictures.createWriter(output, page.baseUrl)), plan, section);
     if (section.index == 0) {
       page.renderBody(writer);
     } else {

@@ -10,8 +10,12 @@ const MAX_EXCERPT_COUNT = 3;
 /** A longer line is not quoted, because a part of it could misstate a value or a condition. */
 const MAX_EXCERPT_LENGTH = 800;
 
-/** How many text shards load at once. */
-const PREFETCH_COUNT = 8;
+/** How many entries load at once. */
+const PREFETCH_COUNT = RESULTS_PER_BATCH + 1;
+
+/** A mask has a bit for each position of a token, modulo this count, and then HEADING_BIT. */
+const POSITION_COUNT = 26;
+const HEADING_BIT = 1 << POSITION_COUNT;
 
 class Query {
   /** Each word of `text`, or phrase in double quotes, is a term. */
@@ -22,9 +26,11 @@ class Query {
       .split('"')
       .flatMap((part, index) => (index % 2 === 1 ? [part.trim()] : part.split(" ")))
       .filter((term) => this.listTokens(term).length > 0);
-    this.tokens = Array.from(new Set(terms.flatMap((term) => this.listTokens(term))), (token) =>
-      token.slice(0, manifest.maxTokenLength),
+    /** The tokens of each term. */
+    this.sequences = terms.map((term) =>
+      this.listTokens(term).map((token) => token.slice(0, manifest.maxTokenLength)),
     );
+    this.tokens = this.sequences.flat();
     this.patterns = terms.map((term) => Query.createPattern(term));
   }
 
@@ -41,6 +47,7 @@ class Query {
   }
 
   foldText(text) {
+    if (!/[^ -~]/.test(text)) return text.toLowerCase();
     return text.replace(/[^ -@[-~]/g, (character) => this.foldedCharacters[character] ?? character);
   }
 
@@ -73,8 +80,8 @@ class Query {
   }
 }
 
-/** Maps the number of each entry with a token that starts with `prefix` to whether its heading has one. */
-async function findEntries(prefix, manifest) {
+/** Returns, by entry number, the mask of the tokens that start with `prefix`. */
+async function loadMasks(prefix, manifest) {
   const shards = await Promise.all(
     manifest.tokenRanges.flatMap(([first, last], index) =>
       last >= prefix && (first <= prefix || first.startsWith(prefix))
@@ -82,25 +89,50 @@ async function findEntries(prefix, manifest) {
         : [],
     ),
   );
-  const entries = new Map();
-  for (const [token, deltas] of shards.flat()) {
+  const masks = new Int32Array(manifest.entryCount);
+  for (const [token, encoded] of shards.flat()) {
+    if (!token.startsWith(prefix)) continue;
     let posting = 0;
-    for (const delta of token.startsWith(prefix) ? deltas.split(" ") : []) {
-      posting += parseInt(delta, 36);
-      entries.set(posting >> 1, entries.get(posting >> 1) || posting % 2 === 0);
+    let delta = 0;
+    for (let index = 0; index < encoded.length; index++) {
+      const code = encoded.charCodeAt(index);
+      if (code < 0x41 || code > 0x5a) {
+        delta = 36 * delta + (code < 0x41 ? code - 0x30 : code - 0x61 + 10);
+      } else {
+        posting += delta;
+        delta = 0;
+        masks[posting >> 1] |= (1 << (code - 0x41)) | (posting % 2 === 0 ? HEADING_BIT : 0);
+      }
     }
   }
-  return entries;
+  return masks;
 }
 
-/** Returns the numbers of the entries with every token, those with all in their heading first. */
+/** Returns whether the tokens with the masks `sequence` may be adjacent in the entry `number`. */
+function mayHaveSequence(sequence, number) {
+  let positions = HEADING_BIT - 1;
+  for (const masks of sequence) {
+    positions =
+      ((positions << 1) | (positions >> (POSITION_COUNT - 1))) & masks[number] & ~HEADING_BIT;
+  }
+  return positions !== 0;
+}
+
+/** Returns the numbers of the entries that may match, those with a matching heading first. */
 async function listCandidates(query, manifest) {
-  const maps = await Promise.all(query.tokens.map((token) => findEntries(token, manifest)));
-  const numbers = Array.from(maps[0]?.keys() ?? [])
-    .filter((number) => maps.every((map) => map.has(number)))
-    .sort((first, second) => first - second);
-  const isHeadingMatch = (number) => maps.every((map) => map.get(number));
-  return [...numbers.filter(isHeadingMatch), ...numbers.filter((each) => !isHeadingMatch(each))];
+  const sequences = await Promise.all(
+    query.sequences.map((tokens) => Promise.all(tokens.map((token) => loadMasks(token, manifest)))),
+  );
+  const allMasks = sequences.flat();
+  const headingMatches = [];
+  const textMatches = [];
+  for (let number = 0; number < manifest.entryCount && sequences.length > 0; number++) {
+    if (sequences.every((sequence) => mayHaveSequence(sequence, number))) {
+      const isHeadingMatch = allMasks.every((masks) => masks[number] & HEADING_BIT);
+      (isHeadingMatch ? headingMatches : textMatches).push(number);
+    }
+  }
+  return headingMatches.concat(textMatches);
 }
 
 async function loadEntry(number, { firstEntryNumbers }) {

@@ -6,23 +6,21 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import keel.core.Id;
-import keel.formats.html.HtmlWriter;
 import keel.formats.site.SitePlan.Section;
 import keel.formats.xml.Reserved;
-import keel.formats.xml.TextOutput;
 import keel.formats.xml.Whitespace;
+import keel.formats.xml.XmlHandler;
 import keel.formats.xml.XmlNode;
 
 /**
- * Serializes one page, and collects the text that it shows for the search index. A <i>line</i> is a
- * paragraph, listing or caption; its element gets the id {@code line-NUMBER}.
+ * Passes on the elements of one page, and collects their text for the search index. A <i>line</i>
+ * is a paragraph, listing or caption; its element gets the id {@code line-NUMBER}.
  */
-final class PageWriter extends HtmlWriter {
+final class LineCollector implements XmlHandler {
   /** One for each section of the page, in document order. */
   final List<SearchIndex.Entry> entries = new ArrayList<>();
 
-  private final SitePictures pictures;
-  private final String baseUrl;
+  private final XmlHandler output;
   private final SitePlan plan;
 
   /** For each open element, the entry that receives its lines, and what follows its end. */
@@ -35,11 +33,8 @@ final class PageWriter extends HtmlWriter {
   /** The number of open elements around the current line, or -1 outside a line. */
   private int lineDepth = -1;
 
-  PageWriter(
-      TextOutput output, SitePictures pictures, String baseUrl, SitePlan plan, Section section) {
-    super(output, pictures.blobs);
-    this.pictures = pictures;
-    this.baseUrl = baseUrl;
+  LineCollector(XmlHandler output, SitePlan plan, Section section) {
+    this.output = output;
     this.plan = plan;
     entries.add(new SearchIndex.Entry(section, new ArrayList<>()));
     openElements.push(new OpenElement(entries.getFirst(), "", false));
@@ -48,11 +43,6 @@ final class PageWriter extends HtmlWriter {
   /** Keeps what was written so far out of the search index. */
   void discardLines() {
     entries.getFirst().lines().clear();
-  }
-
-  @Override
-  protected String resolvePictureUri(String hash, byte[] content) throws IOException {
-    return pictures.addPicture(hash, content, baseUrl);
   }
 
   @Override
@@ -73,7 +63,7 @@ final class PageWriter extends HtmlWriter {
             selectEntry(element, parent.entry),
             isExponent ? ")" : isStruck ? "]" : "",
             className.startsWith("subsection")));
-    super.startElement(element);
+    output.startElement(element);
   }
 
   @Override
@@ -86,13 +76,13 @@ final class PageWriter extends HtmlWriter {
       lineText.setLength(0);
       lineDepth = -1;
     }
-    super.endElement();
+    output.endElement();
   }
 
   @Override
-  public void addLeaf(XmlNode leaf) {
+  public void addLeaf(XmlNode leaf) throws IOException {
     appendText(leaf.text);
-    super.addLeaf(leaf);
+    output.addLeaf(leaf);
   }
 
   private void appendText(String text) {
