@@ -147,11 +147,11 @@ public final class ConflictFinder {
    */
   public static boolean mayHaveConflict(Node node, SiteTable sites) {
     if (node.state == NodeState.RETAINED
-        || node.mayHaveLateEdit
+        || (node.mayHaveLateEdit && node.state == NodeState.DELETED)
         || node.hasKind(EntryKind.TEXT_BOUNDARY)
         || node.hasKind(EntryKind.CHILD_BOUNDARY)
         || node.hasKind(EntryKind.SPLIT)
-        || node.hasKind(EntryKind.SEEN_ORDER)
+        || (node.hasKind(EntryKind.SEEN_ORDER) && node.state.isVisible())
         || node.<Entry.Crossing>getList(EntryKind.CROSSING).stream()
             .anyMatch(crossing -> crossing.cause() != Entry.Crossing.Cause.DEPARTURE)
         || node.hasDerivedText()

@@ -236,6 +236,14 @@ final class NodeRecords implements NodeBacking {
         };
     if (family == NodeStore.ANY_VALUE) {
       changes.forEach(reporter);
+      if ((mask & RecordIndex.MAY_HAVE_CONFLICT) != 0) { // That flag depends on the state.
+        states.forEachId(
+            id -> {
+              if (states.get(id) == OverlayState.LIVE) {
+                reporter.accept(id, Objects.requireNonNull(findRecord(id)));
+              }
+            });
+      }
     } else {
       unlisted
           .findNodes(family)

@@ -147,16 +147,16 @@ final class LivenessResolver {
     }
     setState(node, NodeState.DELETED);
     nonLiveNodes.add(node);
-    if (hasNewLateEdit(node, reaching)) {
-      nodes.touch(node);
-      node.mayHaveLateEdit = true;
-    }
+    setLateEditFlag(node, !reaching[reaching.length - 1].findLateEdits(node, node.text).isEmpty());
     return true;
   }
 
-  private static boolean hasNewLateEdit(Node node, Deletion[] reaching) {
-    return !node.mayHaveLateEdit
-        && !reaching[reaching.length - 1].findLateEdits(node, node.text).isEmpty();
+  /** A flag that outlived its cause would make the node a candidate of each conflict search. */
+  private void setLateEditFlag(Node node, boolean hasLateEdit) {
+    if (node.mayHaveLateEdit != hasLateEdit) {
+      nodes.touch(node);
+      node.mayHaveLateEdit = hasLateEdit;
+    }
   }
 
   /**
@@ -221,6 +221,7 @@ final class LivenessResolver {
       toggledParents.add(node);
     }
     node.state = state;
+    node.mayHaveLateEdit &= state != NodeState.LIVE;
     node.isPinned = false;
     node.visibleChildCandidates = null;
   }

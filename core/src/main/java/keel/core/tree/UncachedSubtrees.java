@@ -122,12 +122,12 @@ final class UncachedSubtrees {
     preparedRoots.add(id);
   }
 
-  /** Returns true only if {@link #outline} follows its parent and has no new late edit. */
+  /** Returns true only if {@link #outline} follows its parent and has and had no late edit. */
   private boolean needsOnlyState(Deletion[] reachingParent) {
     return outline.state != NodeState.RETAINED
         && Deletions.followsParent(outline, reachingParent)
+        && !outline.mayHaveLateEdit
         && (reachingParent.length == 0
-            || outline.mayHaveLateEdit
             || reachingParent[reachingParent.length - 1].coversAll(outline.contentIds));
   }
 

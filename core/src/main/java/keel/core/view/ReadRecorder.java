@@ -1,6 +1,6 @@
 package keel.core.view;
 
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.HashSet;
 import java.util.Set;
@@ -17,16 +17,16 @@ final class ReadRecorder extends NodeSource {
 
   private final NodeSource source;
 
-  /** Consecutive computations read the same ancestors. */
-  private final Long2ObjectOpenHashMap<Node> cache;
+  /** Consecutive computations read the same ancestors. The latest read is last. */
+  private final Long2ObjectLinkedOpenHashMap<Node> cache;
 
   private final Set<Node> readNodes = new HashSet<>();
 
   ReadRecorder(NodeSource source) {
-    this(source, new Long2ObjectOpenHashMap<>());
+    this(source, new Long2ObjectLinkedOpenHashMap<>());
   }
 
-  private ReadRecorder(NodeSource source, Long2ObjectOpenHashMap<Node> cache) {
+  private ReadRecorder(NodeSource source, Long2ObjectLinkedOpenHashMap<Node> cache) {
     super(source);
     this.source = source;
     this.cache = cache;
@@ -34,15 +34,15 @@ final class ReadRecorder extends NodeSource {
 
   /** Returns the recorder of the next computation, which takes over the decoded nodes. */
   ReadRecorder createSuccessor() {
-    if (cache.size() > MAX_CACHED_NODE_COUNT) {
-      cache.clear();
+    while (cache.size() > MAX_CACHED_NODE_COUNT) {
+      cache.removeFirst();
     }
     return new ReadRecorder(source, cache);
   }
 
   @Override
   public @Nullable Node findNode(long id) {
-    Node node = cache.get(id);
+    Node node = cache.getAndMoveToLast(id);
     if (node == null) {
       node = source.findNode(id);
       if (node == null) {
