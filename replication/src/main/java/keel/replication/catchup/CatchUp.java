@@ -46,6 +46,11 @@ public final class CatchUp {
         || merger.hasBacklog();
   }
 
+  /** Returns whether a backlog from the parent is downloading or waits for its merge. */
+  public boolean hasBacklog() {
+    return state.hasBacklog();
+  }
+
   /** Returns the edits of the differences that are arriving or wait for their merge. */
   public long countPendingEdits() {
     return state.countArrivingEdits() + merger.queue.getEditCount();

@@ -9,6 +9,8 @@ import keel.core.ByteWriter;
 import keel.core.EditRange;
 import keel.replication.Replica;
 import keel.replication.catchup.HistoryDownload;
+import keel.replication.member.Member;
+import keel.replication.member.Placement;
 import keel.replication.member.Sighting;
 import keel.replication.overlay.Overlay;
 import keel.replication.overlay.Route;
@@ -20,6 +22,7 @@ import keel.replication.wire.Connection;
 import keel.replication.wire.Context;
 import keel.replication.wire.MessageType;
 import keel.replication.wire.NeighborState;
+import keel.replication.wire.Tuning;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,20 +30,26 @@ import org.jspecify.annotations.Nullable;
  * act on a change.
  *
  * <pre>
- * heartbeat = timestamps, neighbour state, and if the sender holds the manual:
- *             device id, id count, version digest, tree hash, route,
+ * heartbeat = timestamps, distance flags, neighbour state, and if the sender holds the manual:
+ *             device id, id count, placement, version digest, tree hash, route,
  *             the sender's unconfirmed sites with their confirmed counters,
  *             two ranges of the receiver's such sites whose history the sender stores,
  *             whether the sender awaits a heartbeat, to list further sites
  * </pre>
  */
 final class Heartbeats {
+  /** A far link becomes idle this long after the last edit, transfer or change of route. */
+  private static final long ACTIVE_MILLIS = 15_000;
+
   /** The part of a heartbeat that does not wait for the next periodic one. */
   private record Urgent(
       boolean hasManual,
       boolean isComplete,
       boolean isParent,
       boolean acceptsEdits,
+      boolean isActive,
+      boolean isIdle,
+      int distanceFlags,
       long historyPartCount,
       List<Long> path) {}
 
@@ -53,6 +62,13 @@ final class Heartbeats {
   private final DivergenceAlarm alarm;
   private final Map<Connection, Urgent> sent = new HashMap<>();
   private final Map<Connection, Counters> sitesToConfirm = new HashMap<>();
+  private final Map<Connection, Long> sentMillis = new HashMap<>();
+  private long idCount;
+  private long storedPartCount;
+  private List<Long> path = List.of();
+
+  /** The latest time at which one of the three fields above changed. */
+  private long changeMillis;
 
   Heartbeats(
       Context context,
@@ -79,9 +95,12 @@ final class Heartbeats {
     if (isPeriodic) {
       sent.keySet().removeIf(Connection::isClosed);
       sitesToConfirm.keySet().removeIf(Connection::isClosed);
+      sentMillis.keySet().removeIf(Connection::isClosed);
     }
+    recordChanges();
     for (Connection connection : context.neighbors) {
-      if (isPeriodic || !getUrgent(connection).equals(sent.get(connection))) {
+      Urgent urgent = getUrgent(connection);
+      if ((isPeriodic && isDue(connection, urgent)) || !urgent.equals(sent.get(connection))) {
         queueHeartbeat(connection, MessageType.HEARTBEAT.startMessage());
         streams.openStreams(connection);
       }
@@ -89,13 +108,42 @@ final class Heartbeats {
     }
   }
 
+  private void recordChanges() {
+    if (idCount != context.version.getIdCount()
+        || storedPartCount != history.getStoredPartCount()
+        || !path.equals(tree.getPath())) {
+      idCount = context.version.getIdCount();
+      storedPartCount = history.getStoredPartCount();
+      path = tree.getPath();
+      changeMillis = context.getMillis();
+    }
+  }
+
+  private boolean isDue(Connection connection, Urgent urgent) {
+    return !urgent.isIdle
+        || context.getMillis() - sentMillis.getOrDefault(connection, Member.NEVER)
+            >= Tuning.IDLE_HEARTBEAT_MILLIS - Tuning.HEARTBEAT_MILLIS;
+  }
+
+  private boolean isActive(Connection connection) {
+    return !connection.isFar()
+        || !context.replica.hasManual()
+        || Math.min(context.getMillis() - changeMillis, connection.getAgeMillis()) < ACTIVE_MILLIS
+        || connection.isTransferring()
+        || connection.isSuspect();
+  }
+
   private Urgent getUrgent(Connection connection) {
     Replica replica = context.replica;
+    boolean isActive = isActive(connection);
     return new Urgent(
         replica.hasManual(),
         replica.hasManual() && replica.isComplete(),
         connection.isParent,
         streams.acceptsEdits(connection),
+        isActive,
+        !isActive && !connection.remote.isActive(),
+        connection.distance.encodeFlags(),
         connection.isInTree() ? history.getStoredPartCount() : 0,
         tree.getPath());
   }
@@ -108,8 +156,12 @@ final class Heartbeats {
   private void queueHeartbeat(Connection connection, ByteWriter writer, boolean awaitsReply) {
     Urgent urgent = getUrgent(connection);
     sent.put(connection, urgent);
+    sentMillis.put(connection, context.getMillis());
+    connection.activeMillis =
+        urgent.isActive ? Math.min(connection.activeMillis, context.getMillis()) : Long.MAX_VALUE;
     connection.roundTrip.writeTimestamps(
         writer, context.getMillis(), context.scheduler.getWallClockMillis());
+    writer.writeByte(urgent.distanceFlags);
     int neighborCount = overlay.countResponsiveNeighbors();
     new NeighborState(
             urgent.hasManual,
@@ -118,11 +170,14 @@ final class Heartbeats {
             connection.isSuspect(),
             urgent.isParent,
             urgent.acceptsEdits,
+            urgent.isActive,
+            urgent.isIdle,
             history.getStoredPartCount())
         .writeTo(writer);
     if (context.replica.hasManual()) {
       writer.writeVarint(context.replica.getDeviceId());
       writer.writeVarint(context.version.getIdCount());
+      tree.getPlacement().writeTo(writer);
       alarm.writeHashes(writer);
       tree.getOfferedRoute(connection).writeTo(writer);
       unsentEdits.listUnconfirmedSites().writeTo(writer);
@@ -137,6 +192,8 @@ final class Heartbeats {
   void readHeartbeat(Connection connection, ByteReader reader) {
     connection.roundTrip.readTimestamps(
         reader, context.getMillis(), context.scheduler.getWallClockMillis());
+    connection.distance.recordRoundTrip(connection.roundTrip.getLatestMillis());
+    connection.distance.readFlags(reader);
     connection.remote = NeighborState.readFrom(reader);
     connection.unheardMillis =
         connection.remote.isLinkSuspect()
@@ -144,15 +201,16 @@ final class Heartbeats {
             : Long.MAX_VALUE;
     if (connection.remote.hasManual()) {
       int deviceId = reader.readInt(Integer.MAX_VALUE);
-      long idCount = reader.readVarint();
+      long remoteIdCount = reader.readVarint();
       connection.sighting =
           new Sighting(
               Objects.requireNonNull(connection.member).address,
               deviceId,
               connection.link.getDeviceKey(),
               connection.roundTrip.getSightingMillis(),
-              idCount,
-              false);
+              remoteIdCount,
+              false,
+              Placement.readFrom(reader));
       overlay.table.recordSighting(connection.sighting);
       alarm.compareHashes(connection, reader);
       tree.onRoute(connection, Route.readFrom(reader));

@@ -8,6 +8,7 @@ import keel.core.MalformedDataException;
 import keel.replication.PeerAddress;
 import keel.replication.member.Member;
 import keel.replication.member.MemberTable;
+import keel.replication.member.Placement;
 import keel.replication.member.Sighting;
 import keel.replication.wire.Connection;
 import keel.replication.wire.Context;
@@ -19,7 +20,7 @@ import keel.replication.wire.MessageType;
  *
  * <pre>
  * all versions: magic, protocol version, instance id, host, port, device id + 1 or 0
- * version 2:    then the wall-clock time, and the rest of a heartbeat
+ * version 4:    then the wall-clock time, the dialer's number of the link, and a heartbeat
  * </pre>
  */
 final class Hellos {
@@ -36,13 +37,14 @@ final class Hellos {
   private final MemberTable table;
   private final Set<Long> reportedOldDevices = new HashSet<>();
   private final Set<Member> reportedClocks = new HashSet<>();
+  private long dialedLinkCount;
 
   Hellos(Context context, MemberTable table) {
     this.context = context;
     this.table = table;
   }
 
-  ByteWriter startHello(PeerAddress address) {
+  ByteWriter startHello(Connection connection, PeerAddress address) {
     ByteWriter writer = MessageType.HELLO.startMessage();
     writer.writeLong(MAGIC);
     writer.writeVarint(PROTOCOL_VERSION);
@@ -50,6 +52,8 @@ final class Hellos {
     MemberTable.writeAddress(writer, address);
     writer.writeVarint(context.replica.hasManual() ? context.replica.getDeviceId() + 1L : 0);
     writer.writeVarint(context.scheduler.getWallClockMillis());
+    connection.number = connection.dialed == null ? 0 : ++dialedLinkCount;
+    writer.writeVarint(connection.number);
     return writer;
   }
 
@@ -79,6 +83,7 @@ final class Hellos {
       return false;
     }
     compareClocks(member, reader.readVarint());
+    connection.number = Math.max(connection.number, reader.readVarint());
     return true;
   }
 
@@ -90,7 +95,8 @@ final class Hellos {
             deviceKey,
             context.scheduler.getWallClockMillis(),
             table.getIdCount(deviceKey),
-            true);
+            true,
+            Placement.UNKNOWN);
     if (deviceId >= 0) {
       table.recordSighting(sighting);
     }

@@ -10,6 +10,7 @@ import keel.core.MalformedDataException;
 import keel.core.Version;
 import keel.replication.AddressStore;
 import keel.replication.member.MemberTable;
+import keel.replication.member.Sighting;
 import keel.replication.overlay.MemberDirectory;
 import keel.replication.version.Counters;
 import keel.replication.wire.Context;
@@ -64,7 +65,10 @@ public final class StoredState {
     StateEnvelope.Content content = ENVELOPE.decodeState(state);
     ByteReader reader = content.reader();
     long writtenMillis = reader.readVarint();
-    table.mergeSightings(reader, writtenMillis, content.version() > 1);
+    table.mergeSightings(
+        reader,
+        writtenMillis,
+        content.version() > 1 ? Sighting.Format.STORED : Sighting.Format.FIRST_RELEASE);
     Counters confirmed = Counters.readFrom(reader);
     table.readGivenAddresses(reader);
     return new UnconfirmedRanges.Saved(confirmed, content.version() < 3 ? writtenMillis : 0);
@@ -138,7 +142,8 @@ public final class StoredState {
     return ENVELOPE.encodeState(
         writer -> {
           writer.writeVarint(nowMillis);
-          MemberTable.writeSightings(writer, table.listSightings(), nowMillis);
+          MemberTable.writeSightings(
+              writer, table.listSightings(), nowMillis, Sighting.Format.STORED);
           confirmed.writeTo(writer);
           table.writeGivenAddresses(writer);
         });

@@ -106,18 +106,23 @@ public final class MemberTable {
   public void writeSample(ByteWriter writer, int maxCount, long nowMillis, RandomGenerator random) {
     List<Sighting> sample = listSightings();
     Collections.shuffle(sample, random);
-    writeSightings(writer, sample.subList(0, Math.min(maxCount, sample.size())), nowMillis);
+    writeSightings(
+        writer,
+        sample.subList(0, Math.min(maxCount, sample.size())),
+        nowMillis,
+        Sighting.Format.GOSSIP);
   }
 
-  public static void writeSightings(ByteWriter writer, List<Sighting> sightings, long nowMillis) {
+  public static void writeSightings(
+      ByteWriter writer, List<Sighting> sightings, long nowMillis, Sighting.Format format) {
     writer.writeVarint(sightings.size());
-    sightings.forEach(sighting -> sighting.writeTo(writer, nowMillis));
+    sightings.forEach(sighting -> sighting.writeTo(writer, nowMillis, format));
   }
 
   /** Reads what {@link #writeSightings} wrote, and keeps the latest of each address and device. */
-  public void mergeSightings(ByteReader reader, long nowMillis, boolean isCurrentFormat) {
+  public void mergeSightings(ByteReader reader, long nowMillis, Sighting.Format format) {
     for (int count = reader.readCount(); count > 0; count--) {
-      Sighting sighting = Sighting.readFrom(reader, nowMillis, isCurrentFormat);
+      Sighting sighting = Sighting.readFrom(reader, nowMillis, format);
       if (Math.max(members.size(), sightingsByDevice.size()) < 2 * MAX_MEMBER_COUNT) {
         Member member = getOrAdd(sighting.address());
         if (isLater(sighting, member.sighting)) {

@@ -18,25 +18,40 @@ public record Sighting(
     long deviceKey,
     long lastSeenMillis,
     long idCount,
-    boolean needsUpgrade) {
-  /** Without {@code isCurrentFormat}, the encoding ends after the id count. */
-  static Sighting readFrom(ByteReader reader, long nowMillis, boolean isCurrentFormat) {
+    boolean needsUpgrade,
+    Placement placement) {
+  /** The encodings, each of which appends fields to the previous one. */
+  public enum Format {
+    /** Ends after the id count. */
+    FIRST_RELEASE,
+    /** Ends after the device key. */
+    STORED,
+    GOSSIP
+  }
+
+  static Sighting readFrom(ByteReader reader, long nowMillis, Format format) {
+    boolean isCurrentFormat = format != Format.FIRST_RELEASE;
     PeerAddress address = MemberTable.readAddress(reader);
     int deviceId = reader.readInt(Integer.MAX_VALUE);
     long lastSeenMillis = nowMillis - Math.max(0, reader.readVarint());
     long idCount = reader.readVarint();
     boolean needsUpgrade = isCurrentFormat && reader.readInt(1) == 1;
     long deviceKey = isCurrentFormat ? reader.readLong() : 0;
-    return new Sighting(address, deviceId, deviceKey, lastSeenMillis, idCount, needsUpgrade);
+    Placement placement = format == Format.GOSSIP ? Placement.readFrom(reader) : Placement.UNKNOWN;
+    return new Sighting(
+        address, deviceId, deviceKey, lastSeenMillis, idCount, needsUpgrade, placement);
   }
 
-  void writeTo(ByteWriter writer, long nowMillis) {
+  void writeTo(ByteWriter writer, long nowMillis, Format format) {
     MemberTable.writeAddress(writer, address);
     writer.writeVarint(deviceId);
     writer.writeVarint(Math.max(0, nowMillis - lastSeenMillis));
     writer.writeVarint(idCount);
     writer.writeByte(needsUpgrade ? 1 : 0);
     writer.writeLong(deviceKey);
+    if (format == Format.GOSSIP) {
+      placement.writeTo(writer);
+    }
   }
 
   /** Returns the device key, or the device id if the key is unknown. */

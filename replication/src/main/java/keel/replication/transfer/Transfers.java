@@ -8,7 +8,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import keel.core.ByteReader;
+import keel.core.MalformedDataException;
 import keel.replication.wire.Connection;
 import keel.replication.wire.Context;
 import keel.replication.wire.MessageType;
@@ -94,8 +96,24 @@ public final class Transfers {
     uploads.forEach(Upload::sendParts);
   }
 
-  /** Handles a message other than a request. One of a transfer that has ended is ignored. */
-  public void handleMessage(Connection connection, MessageType type, ByteReader message) {
+  /** Handles a message other than a request, from a link or from one of its subflows. */
+  public void handleMessage(Connection carrier, MessageType type, ByteReader message) {
+    Connection connection = carrier.primary != null ? carrier.primary : carrier;
+    Consumer<ByteReader> handler =
+        content -> dispatchMessage(connection, MessageType.parse(content.readByte()), content);
+    switch (type) {
+      case NUMBERED -> connection.subflows.onNumbered(carrier, message, handler);
+      case ACKNOWLEDGEMENT -> connection.subflows.onAcknowledgement(carrier);
+      case CREDIT, CANCEL -> dispatchMessage(connection, type, message);
+      default -> {
+        dispatchMessage(connection, type, message);
+        connection.subflows.onUnnumbered(handler);
+      }
+    }
+  }
+
+  /** A message of a transfer that has ended is ignored. */
+  private void dispatchMessage(Connection connection, MessageType type, ByteReader message) {
     long number = message.readVarint();
     if (type == MessageType.CREDIT || type == MessageType.CANCEL) {
       uploads.stream()
@@ -113,7 +131,7 @@ public final class Transfers {
         case PART -> download.onPartHeader(message);
         case SLICE -> download.onSlice(message);
         case END -> download.end(readConstant(message, Outcome.values()));
-        default -> throw new IllegalArgumentException(type + " is not a transfer message");
+        default -> throw new MalformedDataException(type + " is not a transfer message");
       }
     }
   }
@@ -138,7 +156,8 @@ public final class Transfers {
     }
     if (reader == null) {
       Outcome outcome = isBusy ? Outcome.BUSY : Outcome.UNAVAILABLE;
-      connection.send(MessageType.END.encodeMessage(request.number(), outcome.ordinal()));
+      connection.subflows.sendMessage(
+          MessageType.END.encodeMessage(request.number(), outcome.ordinal()));
       return;
     }
     server.onUploadStarted(connection, request.kind());

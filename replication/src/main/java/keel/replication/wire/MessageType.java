@@ -66,7 +66,20 @@ public enum MessageType {
   /** The answer to that query. */
   BLOB_SUMMARY,
   /** The milliseconds for which no peer is to download blobs in the background. */
-  PAUSE;
+  PAUSE,
+  /** 0 to request a packet pair; 1 for its first message; 2 and padding for its second. */
+  PROBE,
+  /**
+   * In place of a hello, from the dialer and then in reply: the sender's instance id, and the
+   * number of the link that this connection is a subflow of.
+   */
+  SUBFLOW,
+  /**
+   * The number of a {@link #PART}, {@link #SLICE} or {@link #END} on its link, then that message.
+   */
+  NUMBERED,
+  /** No fields; one for each numbered message that has arrived on this subflow. */
+  ACKNOWLEDGEMENT;
 
   private static final MessageType[] VALUES = values();
 

@@ -10,6 +10,8 @@ import keel.core.ByteWriter;
  * @param isLinkSuspect whether it has received nothing on this link lately
  * @param isChild whether it has chosen this peer as its parent in the tree
  * @param acceptsEdits false while live edits would only wait in its inbox
+ * @param isActive whether it needs heartbeats at the usual interval
+ * @param isIdle whether its next heartbeat may take {@link Tuning#IDLE_HEARTBEAT_MILLIS}
  * @param historyPartCount grows whenever it has stored more history
  */
 public record NeighborState(
@@ -19,14 +21,19 @@ public record NeighborState(
     boolean isLinkSuspect,
     boolean isChild,
     boolean acceptsEdits,
+    boolean isActive,
+    boolean isIdle,
     long historyPartCount) {
-  static final NeighborState UNKNOWN = new NeighborState(false, false, 0, false, false, false, 0);
+  static final NeighborState UNKNOWN =
+      new NeighborState(false, false, 0, false, false, false, true, false, 0);
 
   public static NeighborState readFrom(ByteReader reader) {
     return new NeighborState(
         reader.readInt(1) == 1,
         reader.readInt(1) == 1,
         reader.readInt(Integer.MAX_VALUE),
+        reader.readInt(1) == 1,
+        reader.readInt(1) == 1,
         reader.readInt(1) == 1,
         reader.readInt(1) == 1,
         reader.readInt(1) == 1,
@@ -40,6 +47,8 @@ public record NeighborState(
     writer.writeByte(isLinkSuspect ? 1 : 0);
     writer.writeByte(isChild ? 1 : 0);
     writer.writeByte(acceptsEdits ? 1 : 0);
+    writer.writeByte(isActive ? 1 : 0);
+    writer.writeByte(isIdle ? 1 : 0);
     writer.writeVarint(historyPartCount);
   }
 }

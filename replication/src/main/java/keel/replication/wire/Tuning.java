@@ -19,6 +19,9 @@ public final class Tuning {
 
   public static final long HEARTBEAT_MILLIS = 500;
 
+  /** The interval of heartbeats on an idle far link, which may be metered. */
+  public static final long IDLE_HEARTBEAT_MILLIS = 30_000;
+
   /**
    * The delay that a busy peer can cause. Only after it does a costlier alternative start, such as
    * another link instead of the tree, or the whole state instead of a difference.

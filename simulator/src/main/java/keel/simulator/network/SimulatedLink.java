@@ -78,7 +78,10 @@ public final class SimulatedLink implements Link {
     if (unflushed.isEmpty() || remote == null) {
       return;
     }
-    boolean isSegmented = owner.accessLink != null || remote.owner.accessLink != null;
+    boolean isSegmented =
+        owner.accessLink != null
+            || remote.owner.accessLink != null
+            || owner.zone != remote.owner.zone;
     List<byte[]> completed = new ArrayList<>();
     int byteCount = 0;
     for (byte[] frame : unflushed) {

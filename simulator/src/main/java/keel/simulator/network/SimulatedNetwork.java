@@ -3,6 +3,7 @@ package keel.simulator.network;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import keel.replication.Link;
@@ -48,6 +49,7 @@ public final class SimulatedNetwork {
 
   private final Map<PeerAddress, SimulatedProcess> processes = new HashMap<>();
   private final PriorityQueue<Event> events = new PriorityQueue<>();
+  private final Map<Set<Integer>, AccessLink> zoneLinks = new HashMap<>();
   private long nowMicros;
   private long sequence;
 
@@ -117,6 +119,22 @@ public final class SimulatedNetwork {
    * Queues a packet on the slow links between two processes, and returns the delay that they add.
    */
   long reservePath(SimulatedProcess source, SimulatedProcess target, int byteCount) {
+    long micros = reserveAccessPath(source, target, byteCount);
+    AccessLink link =
+        source.zone == target.zone ? null : zoneLinks.get(Set.of(source.zone, target.zone));
+    if (link != null) {
+      micros +=
+          (source.zone < target.zone ? link.downward : link.upward).reserve(nowMicros, byteCount);
+    }
+    return micros;
+  }
+
+  /** Joins two zones by {@code link}, whose upward direction leads to the lower zone. */
+  public void connectZones(int first, int second, AccessLink link) {
+    zoneLinks.put(Set.of(first, second), link);
+  }
+
+  private long reserveAccessPath(SimulatedProcess source, SimulatedProcess target, int byteCount) {
     AccessLink first = source.accessLink;
     AccessLink last = target.accessLink;
     if (first != null && first == last) {

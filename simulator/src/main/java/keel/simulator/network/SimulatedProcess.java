@@ -20,6 +20,9 @@ public abstract class SimulatedProcess implements Scheduler, Transport {
   /** Packets pass only between processes on the same side of a partition. */
   public int side;
 
+  /** The site of this process; see {@link SimulatedNetwork#connectZones}. */
+  public int zone;
+
   /** The slow link behind which this process is, or null on the wired network. */
   public @Nullable AccessLink accessLink;
 

@@ -2,6 +2,7 @@ package keel.simulator.replication;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import keel.replication.PeerAddress;
 import keel.simulator.network.AccessLink;
 import keel.simulator.network.SimulatedLink;
@@ -16,6 +17,11 @@ final class SimulatedCluster {
 
   /** Starts a founder, joins the others through it at once, and lets the overlay settle. */
   SimulatedCluster(long seed, int peerCount) {
+    this(seed, peerCount, _ -> {});
+  }
+
+  /** {@code setUp} runs before the first packet. */
+  SimulatedCluster(long seed, int peerCount, Consumer<SimulatedCluster> setUp) {
     network = new SimulatedNetwork(seed);
     SimulatedPeer founder = addPeer();
     founder.replica.hasManual = true;
@@ -24,6 +30,7 @@ final class SimulatedCluster {
     for (int index = 1; index < peerCount; index++) {
       joinPeer(founder);
     }
+    setUp.accept(this);
     network.runUntil(() -> peers.stream().allMatch(peer -> peer.replica.hasManual), 60_000);
     network.runFor(20_000);
   }
@@ -57,6 +64,7 @@ final class SimulatedCluster {
     killPeer(peer);
     peers.add(new SimulatedPeer(network, address, peer.replica, peer.storedState));
     peers.getLast().side = peer.side;
+    peers.getLast().zone = peer.zone;
     return peers.getLast();
   }
 
