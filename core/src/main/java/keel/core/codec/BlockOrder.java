@@ -1,12 +1,13 @@
 package keel.core.codec;
 
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
-import java.util.ArrayDeque;
-import java.util.List;
+import java.util.Arrays;
+import java.util.BitSet;
 import keel.core.composition.NodeDelta;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Orders the nodes of a composition, so that a receiver can merge it one block at a time.
@@ -14,83 +15,154 @@ import org.jspecify.annotations.Nullable;
  * <p>Existing nodes are in ascending order, which for imported ones is the document's. A created
  * node follows its parent, so a block reads few records. A block must not end while a node is
  * <i>required</i>: a created node that a step has named, or the family of a created member, which
- * holds that member's boundary. Used by one thread.
+ * holds that member's boundary. Nodes are numbered from 0 by <i>slots</i>. Used by one thread at a
+ * time.
  */
 final class BlockOrder {
-  private final Long2ObjectOpenHashMap<NodeDelta> remainingDeltas;
+  static final int NO_SLOT = -1;
 
-  /** By parent, the created nodes in descending order. */
-  private final Long2ObjectOpenHashMap<LongArrayList> createdChildren =
-      new Long2ObjectOpenHashMap<>();
+  /** With this many bits for each created node, about 1 in 20 other ids passes the filter. */
+  private static final int FILTER_BITS_PER_NODE = 16;
 
-  private final LongArrayList stack = new LongArrayList();
-  private final ArrayDeque<NodeDelta> requiredDeltas = new ArrayDeque<>();
+  private final Long2IntOpenHashMap slots;
+  private final LongArrayList nodes;
+  private final BitSet createdSlots = new BitSet();
+  private final IntArrayList creations = new IntArrayList();
+  private final LongArrayList parents = new LongArrayList();
 
-  /** {@code deltas} are in ascending order of node. */
-  BlockOrder(List<NodeDelta> deltas) {
-    remainingDeltas = new Long2ObjectOpenHashMap<>(deltas.size());
-    deltas.forEach(delta -> remainingDeltas.put(delta.node, delta));
-    for (NodeDelta delta : deltas.reversed()) {
-      if (delta.creation == null) {
-        stack.push(delta.node);
-        continue;
-      }
-      long parent = delta.creation.initial().family();
-      createdChildren.computeIfAbsent(parent, _ -> new LongArrayList(2)).add(delta.node);
-      if (!isRemainingCreation(parent)) {
-        stack.push(parent);
-      }
-    }
-    LongArrays.unstableSort(stack.elements(), 0, stack.size());
-    LongArrays.reverse(stack.elements(), 0, stack.size());
+  /** The slots below it have steps. The others are only parents of created nodes. */
+  private int nodeCount;
+
+  // By slot, the created children as a linked list, the last added first.
+  private int[] lastChildren = {};
+  private int[] previousSiblings = {};
+
+  /** Has a bit for the hash of each created node. Most named ids need no lookup in the map. */
+  private long[] creationFilter = {};
+
+  private final BitSet takenSlots = new BitSet();
+  private int remainingCount;
+  private final IntArrayList stack = new IntArrayList();
+  private final IntArrayFIFOQueue requiredSlots = new IntArrayFIFOQueue();
+
+  BlockOrder(int expectedNodeCount) {
+    slots = new Long2IntOpenHashMap(expectedNodeCount);
+    slots.defaultReturnValue(NO_SLOT);
+    nodes = new LongArrayList(expectedNodeCount);
   }
 
-  /** Returns the steps on the next node, or null after the last. */
-  @Nullable NodeDelta takeNext() {
-    while (requiredDeltas.isEmpty() && !remainingDeltas.isEmpty()) {
-      if (stack.isEmpty()) { // The parents of the rest form a cycle, which the receiver refuses.
-        stack.addAll(remainingDeltas.keySet());
-      }
-      requireNode(stack.popLong());
+  /** Returns the slot of {@code node}, which is the next one if the node is new. */
+  int addNode(long node) {
+    int slot = slots.putIfAbsent(node, nodes.size());
+    if (slot != NO_SLOT) {
+      return slot;
     }
-    NodeDelta delta = requiredDeltas.poll();
-    if (delta != null && delta.creation != null) {
+    nodes.add(node);
+    return nodes.size() - 1;
+  }
+
+  /** Reports that the node in {@code slot} is created in the family {@code parent}. */
+  void addCreation(int slot, long parent) {
+    createdSlots.set(slot);
+    creations.add(slot);
+    parents.add(parent);
+  }
+
+  /** Call it once, after the last addition. */
+  void sortNodes() {
+    nodeCount = nodes.size();
+    remainingCount = nodeCount;
+    int[] parentSlots = parents.longStream().mapToInt(this::addNode).toArray();
+    lastChildren = new int[nodes.size()];
+    Arrays.fill(lastChildren, NO_SLOT);
+    previousSiblings = new int[nodeCount];
+    creationFilter =
+        new long
+            [2 * Integer.highestOneBit(1 + creations.size() * FILTER_BITS_PER_NODE / Long.SIZE)];
+    for (int index = 0; index < creations.size(); index++) {
+      int slot = creations.getInt(index);
+      previousSiblings[slot] = lastChildren[parentSlots[index]];
+      lastChildren[parentSlots[index]] = slot;
+      int hash = hashId(nodes.getLong(slot));
+      creationFilter[getFilterIndex(hash)] |= 1L << hash;
+    }
+    long[] existingNodes = new long[nodes.size() - creations.size()];
+    for (int index = 0, slot = -1; index < existingNodes.length; index++) {
+      slot = createdSlots.nextClearBit(slot + 1);
+      existingNodes[index] = nodes.getLong(slot);
+    }
+    LongArrays.radixSort(existingNodes);
+    for (int index = existingNodes.length - 1; index >= 0; index--) {
+      stack.push(slots.get(existingNodes[index]));
+    }
+  }
+
+  long getNode(int slot) {
+    return nodes.getLong(slot);
+  }
+
+  boolean hasNext() {
+    return remainingCount > 0 || !requiredSlots.isEmpty();
+  }
+
+  /** Returns the slot of the next node, whose steps must then be reported. */
+  int takeNext() {
+    while (requiredSlots.isEmpty()) {
+      // If the stack is empty, the parents of the rest form a cycle, which the receiver refuses.
+      requireSlot(stack.isEmpty() ? takenSlots.nextClearBit(0) : stack.popInt());
+    }
+    return requiredSlots.dequeueInt();
+  }
+
+  /** Reports the steps on the latest node. */
+  void onNodeTaken(NodeDelta delta) {
+    if (delta.creation != null) {
       requireFamily(delta, delta.creation.childFamily());
       requireFamily(delta, delta.creation.textFamily());
     }
-    return delta;
   }
 
   /** Reports an id that a step of the latest node names. It need not be that of a node. */
   void onIdNamed(long id) {
-    if (isRemainingCreation(id)) {
-      requireNode(id);
+    int hash = hashId(id);
+    if ((creationFilter[getFilterIndex(hash)] >>> hash & 1) != 0) {
+      int slot = slots.get(id);
+      if (slot != NO_SLOT && createdSlots.get(slot)) {
+        requireSlot(slot);
+      }
     }
   }
 
   boolean canEndBlock() {
-    return requiredDeltas.isEmpty();
+    return requiredSlots.isEmpty();
   }
 
-  private boolean isRemainingCreation(long id) {
-    NodeDelta delta = remainingDeltas.get(id);
-    return delta != null && delta.creation != null;
+  private static int hashId(long id) {
+    return (int) (id * 0x9e3779b97f4a7c15L >>> Integer.SIZE);
+  }
+
+  private int getFilterIndex(int hash) {
+    return (hash / Long.SIZE) & (creationFilter.length - 1);
   }
 
   private void requireFamily(NodeDelta member, long family) {
-    if (family != member.node) {
-      requireNode(family);
+    int slot = family == member.node ? NO_SLOT : slots.get(family);
+    if (slot != NO_SLOT) {
+      requireSlot(slot);
     }
   }
 
-  private void requireNode(long node) {
-    NodeDelta delta = remainingDeltas.remove(node);
-    if (delta != null) {
-      requiredDeltas.add(delta);
+  private void requireSlot(int slot) {
+    if (takenSlots.get(slot)) {
+      return;
     }
-    LongArrayList children = createdChildren.remove(node);
-    if (children != null) {
-      stack.addAll(children);
+    takenSlots.set(slot);
+    if (slot < nodeCount) {
+      requiredSlots.enqueue(slot);
+      remainingCount--;
+    }
+    for (int child = lastChildren[slot]; child != NO_SLOT; child = previousSiblings[child]) {
+      stack.push(child);
     }
   }
 }

@@ -16,7 +16,7 @@ public final class Composer {
   /**
    * The nodes of a block with this many nodes and steps fit in a processor's second-level cache.
    */
-  private static final int BLOCK_SIZE = 512;
+  static final int BLOCK_SIZE = 512;
 
   private final SiteTable sites = new SiteTable();
   private final EditDecoder decoder = new EditDecoder(sites, null);

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * Reads the blocks that {@link CompositionEncoder} wrote, and checks what {@link EditDecoder}
  * checks of an edit. Bad input throws {@link MalformedDataException}. Used by one thread at a time.
  */
-public final class CompositionDecoder extends EntryDecoder {
+public final class CompositionDecoder extends EntryDecoder implements BlockDecoder {
   /** Far above the segments of a key and the sites of a context, and it bounds an allocation. */
   private static final int MAX_ELEMENT_COUNT = 1 << 22;
 
@@ -61,11 +61,12 @@ public final class CompositionDecoder extends EntryDecoder {
     checkEnd();
   }
 
+  @Override
   public boolean hasRemainingBlocks() {
     return remainingBlockCount > 0;
   }
 
-  /** Passes the normalized steps on each node of the next block to {@code consumer}. */
+  @Override
   public void readBlock(Consumer<NodeDelta> consumer) {
     for (int step = readStep(); step != CompositionModel.END_BLOCK; ) {
       NodeDelta delta = readNode(step);

@@ -44,9 +44,18 @@ public final class CompositionEncoder extends EntryEncoder {
 
   /** Adds {@code deltas}, which ascend, in blocks of about {@code blockSize} nodes and steps. */
   void addBlocks(List<NodeDelta> deltas, int blockSize) {
-    BlockOrder nodes = new BlockOrder(deltas);
+    BlockOrder nodes = new BlockOrder(deltas.size());
+    for (NodeDelta delta : deltas) {
+      int slot = nodes.addNode(delta.node);
+      if (delta.creation != null) {
+        nodes.addCreation(slot, delta.creation.initial().family());
+      }
+    }
+    nodes.sortNodes();
     order = nodes;
-    for (NodeDelta delta = nodes.takeNext(); delta != null; delta = nodes.takeNext()) {
+    while (nodes.hasNext()) {
+      NodeDelta delta = deltas.get(nodes.takeNext());
+      nodes.onNodeTaken(delta);
       addNode(delta);
       if (openBlockSize >= blockSize && nodes.canEndBlock()) {
         finishBlock();

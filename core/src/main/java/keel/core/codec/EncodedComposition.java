@@ -11,6 +11,8 @@ import keel.core.EditRange;
 import keel.core.FixedVersion;
 import keel.core.KeyedRequest;
 import keel.core.MalformedDataException;
+import keel.core.state.SiteTable;
+import keel.core.state.VersionVector;
 
 /**
  * A composed operation in the form that peers exchange: the net steps of the edits in a range,
@@ -133,6 +135,15 @@ public final class EncodedComposition {
       to.accept(site.id(), site.to());
     }
     return new EditRange(from.build(), to.build());
+  }
+
+  /** Adds the composed edits to {@code version}, whose {@code siteTable} has their sites. */
+  public void advanceVersion(VersionVector version, SiteTable siteTable) {
+    for (Site site : sites) {
+      if (site.to() > version.getCounter(site.id())) {
+        version.setCounterAt(siteTable.findIndex(site.id()), site.to());
+      }
+    }
   }
 
   RangeDecoder openSteps() {

@@ -22,15 +22,22 @@ public final class BulkMerge {
 
   /** Validates, transforms and applies all steps. Throws as {@link Document#merge} does. */
   public void mergeBlocks() {
-    mergeBlocks(merge -> merge.applyBlocks(merge::decodeBlock));
+    mergeBlocks(
+        merge -> {
+          merge.listPreparationTasks().forEach(Runnable::run);
+          merge.applyBlocks(merge::decodeBlock);
+        });
   }
 
   /**
-   * As {@link #mergeBlocks()}; {@code runner} decodes and applies the blocks of each composition.
+   * As {@link #mergeBlocks()}; {@code runner} prepares, decodes and applies the blocks of each
+   * group of compositions.
    */
   public void mergeBlocks(Consumer<CompositionMerge> runner) {
     fork.nodes.minimizeCache();
-    compositions.forEach(composition -> runner.accept(new CompositionMerge(fork, composition)));
+    for (List<EncodedComposition> group : CompositionMerge.groupCompositions(compositions)) {
+      runner.accept(new CompositionMerge(fork, group));
+    }
     fork.nodes.evictAllNodes();
   }
 

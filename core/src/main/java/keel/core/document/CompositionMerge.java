@@ -2,21 +2,28 @@ package keel.core.document;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import keel.core.Id;
 import keel.core.MalformedDataException;
+import keel.core.codec.BlockDecoder;
+import keel.core.codec.CombiningDecoder;
 import keel.core.codec.CompositionDecoder;
 import keel.core.codec.EncodedComposition;
 import keel.core.composition.CounterRange;
 import keel.core.composition.NodeDelta;
+import keel.core.state.VersionVector;
 import keel.core.view.Header;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The merge of one composition into the fork of a {@link BulkMerge}.
+ * The merge of one composition, or of several consecutive ones that are combined, into the fork of
+ * a {@link BulkMerge}.
  *
  * <p>Each block is a transaction of the fork: its nodes are decoded, changed, resolved and encoded
  * again while they are in the processor's cache, and die before a collection copies them. The state
@@ -33,39 +40,64 @@ public final class CompositionMerge {
 
   private final Transaction fork;
   private final Header header;
-  private final EncodedComposition composition;
+  private final long clock;
 
   /** By site index, the composed edits that the state held before. */
   private final Int2ObjectMap<CounterRange> held = new Int2ObjectOpenHashMap<>();
 
-  private final LongOpenHashSet namedNodes = new LongOpenHashSet();
-  private final CompositionDecoder decoder;
+  private final BlockDecoder decoder;
+
+  /** Null if {@link #decoder} itself refuses a node that is named twice. */
+  private final @Nullable LongSet namedNodes;
 
   /**
-   * Advances the fork's version.
+   * Advances the fork's version by {@code compositions}, a result of {@link #groupCompositions}.
    *
-   * @throws MalformedDataException if that version lacks an edit that must precede the composition
+   * @throws MalformedDataException if that version lacks an edit that must precede a composition
    */
-  CompositionMerge(Transaction fork, EncodedComposition composition) {
-
+  CompositionMerge(Transaction fork, List<EncodedComposition> compositions) {
     this.fork = fork;
-    this.composition = composition;
     header = fork.header;
-    checkPredecessors();
-    for (EncodedComposition.Site site : composition.getSites()) {
-      int index = header.sites.findIndex(site.id());
-      int counter = header.version.getCounterAt(index);
-      if (Math.min(counter, site.to()) > site.from()) {
-        held.put(index, new CounterRange(index, site.from(), Math.min(counter, site.to())));
-      }
-      if (site.to() > counter) {
-        header.version.setCounterAt(index, site.to());
-      }
+    clock = compositions.stream().mapToLong(EncodedComposition::getClock).max().orElseThrow();
+    VersionVector startVersion = header.version.copy(header.sites);
+    for (EncodedComposition composition : compositions) {
+      checkPredecessors(composition);
+      composition.getSites().forEach(site -> addHeldEdits(site, startVersion));
+      composition.advanceVersion(header.version, header.sites);
+      composition.getRequests().stream()
+          .filter(request -> header.version.contains(request.edit()))
+          .forEach(header.requests::addRequest);
     }
-    composition.getRequests().stream()
-        .filter(request -> header.version.contains(request.edit()))
-        .forEach(header.requests::addRequest);
-    decoder = new CompositionDecoder(composition, header.sites, header.version);
+    boolean isCombined = compositions.size() > 1;
+    decoder =
+        isCombined
+            ? new CombiningDecoder(compositions, header.sites, startVersion)
+            : new CompositionDecoder(compositions.getFirst(), header.sites, header.version);
+    namedNodes = isCombined ? null : new LongOpenHashSet();
+  }
+
+  /**
+   * Divides {@code compositions} into the longest runs that can be combined: those in which the
+   * ranges of each site follow each other without a gap or an overlap. A whole state stays alone.
+   */
+  static List<List<EncodedComposition>> groupCompositions(List<EncodedComposition> compositions) {
+    List<List<EncodedComposition>> groups = new ArrayList<>();
+    Long2IntMap endCounters = new Long2IntOpenHashMap();
+    for (EncodedComposition composition : compositions) {
+      List<EncodedComposition.Site> ranges =
+          composition.getSites().stream().filter(site -> site.to() > site.from()).toList();
+      if (groups.isEmpty()
+          || composition.getEditCount() == 0
+          || groups.getLast().getFirst().getEditCount() == 0
+          || ranges.stream()
+              .anyMatch(site -> endCounters.getOrDefault(site.id(), site.from()) != site.from())) {
+        groups.add(new ArrayList<>());
+        endCounters.clear();
+      }
+      groups.getLast().add(composition);
+      ranges.forEach(site -> endCounters.put(site.id(), site.to()));
+    }
+    return groups;
   }
 
   /** Adds the sites that {@code composition} starts to {@code header}, since a fork cannot. */
@@ -75,6 +107,11 @@ public final class CompositionMerge {
         header.sites.defineSite(site.id(), site.deviceId(), site.startTimestamp());
       }
     }
+  }
+
+  /** Returns the tasks that must end before {@link #decodeBlock}. They may run concurrently. */
+  public List<Runnable> listPreparationTasks() {
+    return decoder.listPreparationTasks();
   }
 
   /**
@@ -88,7 +125,7 @@ public final class CompositionMerge {
     Block block = new Block();
     decoder.readBlock(block.deltas::add);
     for (NodeDelta delta : block.deltas) {
-      if (!namedNodes.add(delta.node)) {
+      if (namedNodes != null && !namedNodes.add(delta.node)) {
         throw new MalformedDataException(
             "composition names node " + header.sites.unpack(delta.node) + " twice");
       }
@@ -113,7 +150,16 @@ public final class CompositionMerge {
     applySteps(deltas);
   }
 
-  private void checkPredecessors() {
+  private void addHeldEdits(EncodedComposition.Site site, VersionVector startVersion) {
+    int end = Math.min(startVersion.getCounter(site.id()), site.to());
+    if (end > site.from()) {
+      int index = header.sites.findIndex(site.id());
+      CounterRange earlier = held.get(index);
+      held.put(index, new CounterRange(index, earlier == null ? site.from() : earlier.from(), end));
+    }
+  }
+
+  private void checkPredecessors(EncodedComposition composition) {
     if (composition.isProvisional()) {
       throw new MalformedDataException("composition is a provisional state of format 2");
     }
@@ -129,7 +175,7 @@ public final class CompositionMerge {
 
   private void applySteps(List<NodeDelta> deltas) {
     fork.applySteps(deltas);
-    fork.commit(composition.getClock());
+    fork.commit(clock);
     deltas.clear();
   }
 }

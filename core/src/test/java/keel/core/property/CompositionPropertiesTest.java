@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import keel.core.ArchiveUnavailableException;
 import keel.core.Edit;
 import keel.core.Id;
@@ -83,6 +86,64 @@ class CompositionPropertiesTest {
           assertEqualsDelivery(
               Document.open(receiver.finishCheckpoints(), 0, history.random), edits);
         });
+  }
+
+  /** The backlogs of two sources may overlap, and the receiver may hold any part of them. */
+  @Test
+  void compositionsThatAreMergedTogetherEqualTheirEdits() {
+    RandomHistory.forEachSeed(
+        80,
+        history -> {
+          history.runSteps(120);
+          Replica receiver = history.replicas.getFirst();
+          Set<Replica.Message> messages = new LinkedHashSet<>(receiver.log);
+          List<EncodedComposition> compositions = new ArrayList<>();
+          for (Replica source : history.replicas.subList(1, 3)) {
+            messages.addAll(source.log);
+            List<Edit> backlog = selectBacklog(receiver, source, history.random);
+            for (int start = 0, end; start < backlog.size(); start = end) {
+              end = Math.min(backlog.size(), start + history.random.nextInt(1, 12));
+              compositions.add(composeInParts(backlog.subList(start, end), history.random));
+            }
+          }
+
+          mergeTogether(receiver.document, compositions);
+
+          assertEqualsDelivery(receiver.document, listEdits(List.copyOf(messages)));
+        });
+  }
+
+  /** Each composition is logged and forwarded alone, so it must be valid without later ones. */
+  @Test
+  void compositionThatDependsOnALaterOneIsRefused() {
+    RandomHistory history = new RandomHistory(1, false);
+    Replica inserter = history.replicas.get(0);
+    Replica editor = history.replicas.get(1);
+    history.editRandomly(inserter);
+    history.synchronizeAll();
+    Id root = inserter.document.getRootId();
+    Edit insert =
+        inserter
+            .commitEdit(
+                List.of(new Operation.Insert(root, Position.FIRST, NodeContent.of("para", "", ""))),
+                0)
+            .edit();
+    editor.receiveMessages(editor.listMissing(inserter));
+    Id node = editor.document.getChildren(root).getFirst();
+    Edit relabel = editor.commitEdit(List.of(new Operation.Relabel(node, "Pump")), 0).edit();
+    Document receiver = history.replicas.get(2).document;
+    List<Object> before = Dumps.describeDocument(receiver);
+
+    assertThatThrownBy(
+            () ->
+                mergeTogether(
+                    receiver,
+                    Stream.of(relabel, insert)
+                        .map(edit -> Composer.composeEdits(List.of(edit)))
+                        .toList()))
+        .isInstanceOf(MalformedDataException.class)
+        .hasMessageContaining("which this peer lacks");
+    assertThat(Dumps.describeDocument(receiver)).isEqualTo(before);
   }
 
   @Test
@@ -278,6 +339,16 @@ class CompositionPropertiesTest {
           }
         });
     assertThat(refusalCount[0]).isGreaterThan(100);
+  }
+
+  private static void mergeTogether(Document document, List<EncodedComposition> compositions) {
+    BulkMerge merge = document.startBulkMerge(compositions);
+    try {
+      merge.mergeBlocks();
+      merge.commit();
+    } finally {
+      merge.abort();
+    }
   }
 
   private static NodeContent createSection(int childCount, NodeContent child) {

@@ -32,7 +32,7 @@ public final class Merger {
   private static final int BULK_EDIT_COUNT = 128;
 
   /** Forwarded compositions use no credit, so they are dropped behind this many queued edits. */
-  private static final int MAX_FORWARDED_EDIT_COUNT = 1 << 20;
+  private static final int MAX_FORWARDED_EDIT_COUNT = 1 << 21;
 
   public final MergeQueue queue = new MergeQueue();
 

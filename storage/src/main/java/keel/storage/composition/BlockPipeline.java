@@ -6,6 +6,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReentrantLock;
 import keel.core.document.CompositionMerge;
+import keel.storage.task.ParallelTasks;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +37,7 @@ public final class BlockPipeline {
 
   /** Decodes and applies all blocks of {@code merge}. */
   public static void mergeBlocks(CompositionMerge merge, Executor workers) {
+    ParallelTasks.runAll(merge.listPreparationTasks(), workers);
     merge.applyBlocks(new BlockPipeline(merge, workers)::takeBlock);
   }
 

@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Merges received compositions. A worker validates each and merges it into a fork of the document;
- * the owner thread then shows the result and logs the bytes that came, or does neither. Small
- * compositions that wait in a row share one fork. Used on the owner thread.
+ * the owner thread then shows the result and logs the bytes that came, or does neither.
+ * Compositions that wait in a row are merged together. Used on the owner thread.
  */
 final class CompositionAppender {
   /** A composition that waits for its merge. */
@@ -41,6 +41,9 @@ final class CompositionAppender {
 
     boolean isMerged;
 
+    /** Whether a batch with this request has failed, perhaps because of another. */
+    boolean hasFailedInBatch;
+
     Request(byte[] bytes, CompletableFuture<EncodedComposition> composition) {
       this.bytes = bytes;
       this.composition = composition;
@@ -48,15 +51,17 @@ final class CompositionAppender {
 
     /** A whole state is merged alone. */
     boolean canShareFork() {
-      return composition.state() == Future.State.SUCCESS && composition.join().getEditCount() > 0;
+      return !hasFailedInBatch
+          && composition.state() == Future.State.SUCCESS
+          && composition.join().getEditCount() > 0;
     }
   }
 
-  /** Bounds how long the first composition of a fork waits for the others. */
-  private static final int MAX_BATCH_BYTES = 256 << 10;
+  /** Holds a heavy shift. The decoded steps take about four times as much memory. */
+  private static final int MAX_BATCH_BYTES = 20 << 20;
 
   /** Bounds the time for which the owner thread rotates logs. */
-  private static final int MAX_BATCH_COUNT = 12;
+  private static final int MAX_BATCH_COUNT = 128;
 
   private final DurableReplica replica;
   private final StorageEnvironment environment;
@@ -129,13 +134,15 @@ final class CompositionAppender {
       return CompletableFuture.completedFuture(null);
     }
     List<Request> batch = selectBatch(first);
-    // The failure of a batch may be that of a later composition.
     return mergeBatch(batch)
         .exceptionallyCompose(
-            failure ->
-                batch.size() > 1
-                    ? mergeBatch(List.of(first))
-                    : CompletableFuture.failedFuture(failure));
+            failure -> {
+              if (batch.size() == 1) {
+                return CompletableFuture.failedFuture(failure);
+              }
+              batch.forEach(request -> request.hasFailedInBatch = true);
+              return mergeBatch(List.of(first));
+            });
   }
 
   private List<Request> selectBatch(Request first) {

@@ -27,7 +27,8 @@ class BlockPipelineTest {
   private static final int STEP_COLUMN = 1;
 
   private final Document source = createDocument();
-  private final EncodedComposition composition = composeInserts();
+  private final List<EncodedComposition> compositions =
+      List.of(composeInserts(), composeInserts(), composeInserts());
 
   static List<Named<Executor>> listExecutors() {
     return List.of(
@@ -40,20 +41,35 @@ class BlockPipelineTest {
   @MethodSource("listExecutors")
   void appliesEveryBlockInOrder(Executor workers) {
     for (int round = 0; round < 20; round++) {
-      assertThat(mergeComposition(composition, workers).getTreeHash())
-          .isEqualTo(source.getTreeHash());
+      Document document = createDocument();
+      compositions.forEach(each -> mergeCompositions(document, List.of(each), workers));
+      assertThat(document.getTreeHash()).isEqualTo(source.getTreeHash());
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("listExecutors")
+  void mergesSeveralCompositionsTogether(Executor workers) {
+    for (int round = 0; round < 20; round++) {
+      Document document = createDocument();
+      mergeCompositions(document, compositions, workers);
+      assertThat(document.getTreeHash()).isEqualTo(source.getTreeHash());
     }
   }
 
   @ParameterizedTest
   @MethodSource("listExecutors")
   void decodingFailureReachesTheCaller(Executor workers) {
-    List<byte[]> columns = new ArrayList<>(composition.getColumns());
-    byte[] steps = columns.get(STEP_COLUMN);
-    columns.set(STEP_COLUMN, Arrays.copyOf(steps, steps.length / 2));
+    for (int count = 1; count <= compositions.size(); count++) {
+      List<EncodedComposition> received = new ArrayList<>(compositions.subList(0, count));
+      List<byte[]> columns = new ArrayList<>(received.removeLast().getColumns());
+      byte[] steps = columns.get(STEP_COLUMN);
+      columns.set(STEP_COLUMN, Arrays.copyOf(steps, steps.length / 2));
+      received.add(new EncodedComposition(columns));
 
-    assertThatThrownBy(() -> mergeComposition(new EncodedComposition(columns), workers))
-        .isInstanceOf(MalformedDataException.class);
+      assertThatThrownBy(() -> mergeCompositions(createDocument(), received, workers))
+          .isInstanceOf(MalformedDataException.class);
+    }
   }
 
   private EncodedComposition composeInserts() {
@@ -61,7 +77,7 @@ class BlockPipelineTest {
     for (int index = 0; index < 300; index++) {
       Operation insert =
           new Operation.Insert(
-              index == 0 ? null : source.getRootId(),
+              source.getVersion().getDigest() == 0 ? null : source.getRootId(),
               Position.LAST,
               NodeContent.of("section", "Valve " + index, ""));
       PendingEdit pending = source.prepareEdit("author", List.of(insert), 1);
@@ -71,12 +87,11 @@ class BlockPipelineTest {
     return composer.encode(1);
   }
 
-  private static Document mergeComposition(EncodedComposition received, Executor workers) {
-    Document document = createDocument();
+  private static void mergeCompositions(
+      Document document, List<EncodedComposition> received, Executor workers) {
     BulkMerge merge = document.startBulkMerge(received);
     merge.mergeBlocks(next -> BlockPipeline.mergeBlocks(next, workers));
     merge.commit();
-    return document;
   }
 
   private static Document createDocument() {
