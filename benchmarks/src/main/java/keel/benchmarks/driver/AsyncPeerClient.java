@@ -117,7 +117,11 @@ final class AsyncPeerClient {
   }
 
   CompletableFuture<JsonNode> getJson(String path) {
-    return new Exchange(Kind.QUERY, path, null).start().thenApply(Response::requireJson);
+    return getResponse(path).thenApply(Response::requireJson);
+  }
+
+  CompletableFuture<Response> getResponse(String path) {
+    return new Exchange(Kind.QUERY, path, null).start();
   }
 
   /** Gets {@code path} on an open editor's own connections. */

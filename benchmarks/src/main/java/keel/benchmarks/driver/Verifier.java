@@ -4,17 +4,13 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.net.URLEncoder;
-import java.nio.charset.StandardCharsets;
 import java.security.DigestInputStream;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -36,9 +32,6 @@ final class Verifier {
       long checkedEdits,
       int checkedExports,
       String exportSha256) {}
-
-  /** Bounds the driver's memory; the peers' latency, not its cores, limits each download. */
-  private static final int MAX_CONFLICT_DOWNLOAD_COUNT = 128;
 
   private final Cluster cluster;
   private final EditLedger ledger;
@@ -121,7 +114,7 @@ final class Verifier {
     validator.checkComplete();
     checkCreatedNodes(validator);
     double exportMillis = Tasks.measureMillisSince(startNanos);
-    checkConflictLists(peers);
+    requireEqual("conflicts", ConflictLists.compareWithFirstPeer(cluster));
     double conflictMillis = Tasks.measureMillisSince(startNanos);
     // Equal versions are equal sets of edits, so each edit is looked up on one other peer.
     List<Integer> editCounts =
@@ -166,46 +159,6 @@ final class Verifier {
   private String requestDigest(int peer) throws Exception {
     String path = "/export/digest?format=jsonl&scope=all";
     return Tasks.awaitResult(cluster.getClient(peer).getJson(path)).required("sha256").asText();
-  }
-
-  private void checkConflictLists(List<Integer> peers) throws Exception {
-    Set<String> expected = listConflicts(peers.getFirst());
-    Semaphore downloads = new Semaphore(MAX_CONFLICT_DOWNLOAD_COUNT);
-    List<String> differences =
-        Tasks.mapConcurrently(
-            peers,
-            peers.size(),
-            peer -> {
-              // A short page makes the peer compute its list while it holds no permit.
-              Tasks.awaitResult(cluster.getClient(peer).getJson("/conflicts?limit=1"));
-              downloads.acquire();
-              try {
-                Set<String> actual = listConflicts(peer);
-                return "missing %s, surplus %s"
-                    .formatted(
-                        sampleDifference(expected, actual), sampleDifference(actual, expected));
-              } finally {
-                downloads.release();
-              }
-            });
-    requireEqual("conflicts", differences);
-  }
-
-  private static List<String> sampleDifference(Set<String> first, Set<String> second) {
-    return first.stream().filter(item -> !second.contains(item)).sorted().limit(3).toList();
-  }
-
-  private Set<String> listConflicts(int peer) throws Exception {
-    Set<String> conflicts = new HashSet<>();
-    for (String cursor = ""; ; ) {
-      JsonNode page =
-          Tasks.awaitResult(cluster.getClient(peer).getJson("/conflicts?limit=1000" + cursor));
-      page.required("items").forEach(item -> conflicts.add(item.toString()));
-      if (!page.hasNonNull("next")) {
-        return conflicts;
-      }
-      cursor = "&cursor=" + URLEncoder.encode(page.get("next").asText(), StandardCharsets.UTF_8);
-    }
   }
 
   /** A surplus node means that a retried or rejected edit took effect. */
