@@ -14,6 +14,7 @@
     <module>simulated-disk</module>
     <module>storage</module>
     <module>replication</module>
+    <module>pdf</module>
     <module>formats</module>
     <module>peer</module>
     <module>cli</module>

@@ -283,7 +283,7 @@ paths:
       operationId: exportManual
       summary: A snapshot, in the same bytes on all peers that hold the same edits
       parameters:
-        - { name: format, in: query, schema: { enum: [jsonl, xml, html, zip, site], default: jsonl } }
+        - { name: format, in: query, schema: { enum: [jsonl, xml, html, zip, site, pdf], default: jsonl } }
         - { name: wholeSides, in: query, description: "Reads from the history the text that a side lists as […]; needs jsonl and the present state", schema: { type: boolean, default: false } }
         - { name: allowMissing, in: query, description: "A picture that no reachable peer has gets a placeholder, instead of failing the export", schema: { type: boolean, default: false } }
         - { $ref: "#/components/parameters/Hull" }
@@ -303,6 +303,7 @@ paths:
             application/x-ndjson: { schema: { type: string } }
             application/xml: { schema: { type: string } }
             application/zip: {}
+            application/pdf: {}
             text/html: { schema: { type: string } }
         default: { $ref: "#/components/responses/Error" }
   /api/v1/export/digest:

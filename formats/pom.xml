@@ -32,5 +32,18 @@
       <!-- Off the class path of the product; see PoiClassLoader. -->
       <scope>provided</scope>
     </dependency>
+    <dependency>
+      <groupId>keel</groupId>
+      <artifactId>keel-pdf</artifactId>
+      <version>${project.version}</version>
+      <!-- The product runs it in a process of its own; see RendererProcess. -->
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.pdfbox</groupId>
+      <artifactId>pdfbox</artifactId>
+      <version>3.0.3</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -5,7 +5,7 @@
 find_sources() {
   find pom.xml ./*/pom.xml .mvn \
     core/src/main storage/src/main replication/src/main formats/src/main peer/src/main \
-    cli/src/main disk/src/main -type f "$@"
+    cli/src/main disk/src/main pdf/src/main -type f "$@"
 }
 
 # Prints a checksum of the names and contents of the inputs and of the JDK's version. Modification

@@ -24,7 +24,8 @@ function listOutputs(isMultiFile: boolean, isSection: boolean): [value: string, 
   const exact: [string, string][] = isSection ? [["jsonl", "Exact data (JSON Lines)"]] : [];
   const singleFile: [string, string][] = isMultiFile ? [] : [["xml", "XML document"]];
   return [
-    ["print", "Printer or PDF"],
+    ["print", "Printer"],
+    ["pdf", "PDF volume, with contents and bookmarks"],
     ["html", "Web page (HTML)"],
     ["site", "Web site with search, for a tablet (zip)"],
     ...singleFile,

@@ -12,7 +12,7 @@ const PRINTED_WIDTH = "170mm";
 
 export const TOO_LONG_MESSAGE =
   "That is more than about 1,000 sheets, which the browser cannot print at once. " +
-  "Print it by chapters, or download it.";
+  "Print it by chapters, or download it as a PDF volume.";
 
 /** Shows `html` in the shadow root of `host`, apart from the editor's styles; returns its sheet. */
 export function showDocument(host: HTMLElement, html: string): CSSStyleSheet {
@@ -25,7 +25,7 @@ export function showDocument(host: HTMLElement, html: string): CSSStyleSheet {
 
 /** Such a format has change bars, and a visible placeholder for a picture that has not arrived. */
 export function isRenderedFormat(format: string): boolean {
-  return ["html", "site"].includes(format);
+  return ["html", "site", "pdf"].includes(format);
 }
 
 export function createExportQuery({ state, baseline, node, hull }: StateView, format: string) {

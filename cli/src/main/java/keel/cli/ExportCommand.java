@@ -23,7 +23,7 @@ import picocli.CommandLine.Option;
     name = "export",
     description = {
       "Write the manual to standard output.",
-      "Peers that hold the same edits write the same bytes. The peer need not be running."
+      "Peers that hold the same edits write the same bytes, except in PDF. The peer need not be running."
     },
     footer = "%nExample:%n  keel export --data ~/keel --format html > manual.html")
 final class ExportCommand implements Callable<Integer> {

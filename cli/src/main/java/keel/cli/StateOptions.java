@@ -29,7 +29,7 @@ final class StateOptions {
   @Option(
       names = "--since-release",
       paramLabel = "NAME",
-      description = "Compare with this release. An HTML export then has change bars.")
+      description = "Compare with this release. An html, site or pdf export then has change bars.")
   @Nullable String baselineRelease;
 
   @Option(

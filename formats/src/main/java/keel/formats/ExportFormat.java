@@ -10,7 +10,9 @@ public enum ExportFormat {
   /** As {@link #XML}, with each DITA map and topic in a file of its own. */
   ZIP("application/zip"),
   /** A static web site with an outline and a search index. */
-  SITE("application/zip");
+  SITE("application/zip"),
+  /** A4 sheets. Unlike the others, two exports of one state differ, in their creation time. */
+  PDF("application/pdf");
 
   private final String mediaType;
 
@@ -24,6 +26,6 @@ public enum ExportFormat {
 
   /** Returns whether the format is for readers, and so has change bars and approval statuses. */
   public boolean isRendered() {
-    return this == HTML || this == SITE;
+    return this == HTML || this == SITE || this == PDF;
   }
 }

@@ -17,6 +17,7 @@ import keel.core.Id;
 import keel.formats.exporter.ManualIndex;
 import keel.formats.exporter.XmlExporter;
 import keel.formats.html.HtmlExporter;
+import keel.formats.html.IndexedPage;
 import keel.formats.importer.ImportException;
 import keel.formats.importer.ImportOptions;
 import keel.formats.importer.ImportScopes;
@@ -28,6 +29,7 @@ import keel.formats.jsonl.ExportScope;
 import keel.formats.jsonl.HullSubset;
 import keel.formats.jsonl.JsonLinesExporter;
 import keel.formats.jsonl.JsonLinesImporter;
+import keel.formats.pdf.PdfExporter;
 import keel.formats.picture.BlobSource;
 import keel.formats.site.SiteExporter;
 import keel.formats.word.WordImporter;
@@ -104,7 +106,7 @@ public final class Formats {
 
   /**
    * Writes to {@code output}, which is flushed and stays open. Documents that hold the same edits
-   * give the same bytes.
+   * give the same bytes, except in PDF.
    */
   public static void exportDocument(
       DocumentView document, ExportRequest request, BlobSource blobs, OutputStream output)
@@ -140,6 +142,13 @@ public final class Formats {
                   blobs,
                   output)
               .writeSite();
+      case PDF -> {
+        ManualIndex index = createIndex(document, root, request, blobs);
+        IndexedPage page = new IndexedPage(index, request.changeBars(), request.statusFormatter());
+        try (TemporaryDirectory directory = new TemporaryDirectory("")) {
+          PdfExporter.writeDocument(index, page, blobs, directory.path, output);
+        }
+      }
     }
     output.flush();
   }

@@ -15,7 +15,7 @@ import keel.formats.importer.ImportedPictures;
 import keel.formats.importer.PendingChangesException;
 import keel.formats.importer.PictureImporter;
 
-/** Holds the sources of one import that were not files, and keeps its own path out of messages. */
+/** Holds the intermediate files of one import or export, and keeps its own path out of messages. */
 final class TemporaryDirectory implements Closeable {
   final Path path;
   private final String displayPrefix;
@@ -23,7 +23,7 @@ final class TemporaryDirectory implements Closeable {
   /** {@code displayPrefix} stands for the directory in messages. */
   TemporaryDirectory(String displayPrefix) throws IOException {
     this.displayPrefix = displayPrefix;
-    path = Files.createTempDirectory("keel-import-").toRealPath();
+    path = Files.createTempDirectory("keel-formats-").toRealPath();
   }
 
   /** Returns a manual whose pictures are in memory, so that it outlives the directory. */

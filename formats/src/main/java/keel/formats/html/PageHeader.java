@@ -73,7 +73,7 @@ public final class PageHeader {
   }
 
   /** A loose printout must say which manual it is from, where in it, and as of when. */
-  String formatPath() {
+  public String formatPath() {
     String path =
         tree.listPath(root).stream()
             .filter(node -> !node.id().equals(root.id()) && tree.isSection(node))

@@ -36,7 +36,7 @@ public record ExportQuery(
 
   public ExportQuery {
     if (baseline != null && !format.isRendered()) {
-      throw HttpException.createBadRequest("change bars need the format html or site");
+      throw HttpException.createBadRequest("change bars need the format html, site or pdf");
     }
   }
 

@@ -46,6 +46,11 @@ public final class ExportResource {
   }
 
   public void sendDigest(Exchange exchange) {
+    if (exchange.getEnumParameter("format", ExportFormat.JSONL, ExportFormat.values())
+        == ExportFormat.PDF) {
+      throw HttpException.createBadRequest(
+          "the format pdf has no digest, because each file has its own creation time");
+    }
     runExport(
         exchange,
         (snapshot, request, blobs) ->

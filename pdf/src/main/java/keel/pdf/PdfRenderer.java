@@ -1,0 +1,89 @@
+package keel.pdf;
+
+import java.io.BufferedOutputStream;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.logging.LogManager;
+import javax.xml.stream.XMLStreamException;
+import org.apache.commons.io.FileUtils;
+import org.xml.sax.SAXException;
+
+/**
+ * Reads {@code source.xml} and its pictures from the directory that the only argument names, and
+ * writes the PDF to standard output. After a failure, the last line of standard error is its cause.
+ */
+public final class PdfRenderer {
+  /** The traversals here and in FOP are recursive. Untouched stack takes no memory. */
+  private static final long STACK_BYTES = 512L << 20;
+
+  private static final Duration CLEANUP_TIMEOUT = Duration.ofSeconds(2);
+
+  private PdfRenderer() {}
+
+  public static void main(String[] arguments) {
+    Path directory = Path.of(arguments[0]);
+    OutputStream output = new BufferedOutputStream(new FileOutputStream(FileDescriptor.out));
+    System.setOut(System.err);
+    LogManager.getLogManager().reset();
+    Formatter.disableExternalResources();
+    Thread parentWatcher = Thread.ofPlatform().daemon().start(() -> exitWithParent(directory));
+    Thread.ofPlatform()
+        .stackSize(STACK_BYTES)
+        .start(
+            () -> {
+              try {
+                renderDocument(directory, output);
+                System.exit(0);
+              } catch (IOException
+                  | SAXException
+                  | XMLStreamException
+                  | RuntimeException
+                  | Error e) {
+                e.printStackTrace();
+                waitForCleanup(parentWatcher);
+                exitWithError(e.toString());
+              }
+            });
+  }
+
+  private static void renderDocument(Path directory, OutputStream stream)
+      throws IOException, SAXException, XMLStreamException {
+    Element body = Element.readFile(directory.resolve("source.xml"));
+    Outline outline = new Outline(body);
+    Formatter formatter = new Formatter(directory, outline.hasComplexScript());
+    FoOutput output =
+        formatter.startDocument(stream, body.getAttribute("title"), PdfRenderer::exitWithError);
+    new VolumeWriter(body, outline, new Pictures(directory, formatter), output).writeVolume();
+    stream.flush();
+  }
+
+  /** A write also fails when the parent dies, possibly before {@code parentWatcher} notices. */
+  private static void waitForCleanup(Thread parentWatcher) {
+    try {
+      parentWatcher.join(CLEANUP_TIMEOUT);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** Does not throw, because FOP catches some exceptions of a listener and continues. */
+  private static void exitWithError(String message) {
+    System.err.println(message.replace('\n', ' '));
+    System.exit(1);
+  }
+
+  /** Standard input ends when the parent dies, which then cannot delete {@code directory}. */
+  private static void exitWithParent(Path directory) {
+    try {
+      System.in.transferTo(OutputStream.nullOutputStream());
+    } catch (IOException e) {
+      // A broken pipe means the same as its end.
+    }
+    FileUtils.deleteQuietly(directory.toFile());
+    exitWithError("the parent process has ended");
+  }
+}
