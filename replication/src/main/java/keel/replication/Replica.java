@@ -1,5 +1,6 @@
 package keel.replication;
 
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -39,13 +40,22 @@ public interface Replica {
 
     int getChunkCount();
 
-    CompletableFuture<byte[]> readChunk(int index);
+    /** The chunk omits what {@link CheckpointSink#listRetainedDigests} has reported. */
+    CompletableFuture<byte[]> readChunk(int index, LongSet retainedDigests);
   }
 
-  /** Stores the chunks of one source. */
+  /** Stores the chunks of one source at a time. */
   interface CheckpointSink {
     /** Queues the next chunk; yields true once the whole checkpoint is in use. */
     CompletableFuture<Boolean> acceptChunk(byte[] chunk);
+
+    /** Returns digests of the stored content. No chunk may be in flight. */
+    LongSet listRetainedDigests();
+
+    /**
+     * Expects the chunks of another source, from index 0, and keeps the stored content for them.
+     */
+    void restartTransfer();
 
     void close();
   }

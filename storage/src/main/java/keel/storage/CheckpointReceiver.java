@@ -1,9 +1,10 @@
 package keel.storage;
 
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Stores the chunks of one {@link CheckpointSource}. Used on the owner thread. After any failure,
+ * Stores the chunks of a {@link CheckpointSource}. Used on the owner thread. After any failure,
  * close it and start again with a new receiver; nothing that was durable is lost.
  */
 public interface CheckpointReceiver extends AutoCloseable {
@@ -14,6 +15,15 @@ public interface CheckpointReceiver extends AutoCloseable {
    *     checkpoint is durable and in use
    */
   CompletableFuture<Boolean> acceptChunk(byte[] chunk);
+
+  /**
+   * Returns digests of the stored records, for {@link CheckpointSource#readChunk(int, LongSet)}. No
+   * chunk may be in flight.
+   */
+  LongSet listRetainedDigests();
+
+  /** Expects the chunks of another source, from index 0, and keeps the stored records for them. */
+  void restartTransfer();
 
   /** Returns a future of the replica, which completes after the last chunk. */
   CompletableFuture<Replica> getReplica();

@@ -1,5 +1,6 @@
 package keel.storage;
 
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -16,6 +17,16 @@ public interface CheckpointSource {
 
   int getChunkCount();
 
-  /** Makes the chunk at {@code index}, from 0, on a worker. Calls may overlap. */
-  CompletableFuture<byte[]> readChunk(int index);
+  /**
+   * Makes the chunk at {@code index}, from 0, on a worker. Calls may overlap.
+   *
+   * @param retainedDigests the receiver's {@link CheckpointReceiver#listRetainedDigests}, whose
+   *     records the chunk only names
+   */
+  CompletableFuture<byte[]> readChunk(int index, LongSet retainedDigests);
+
+  /** Makes a chunk that suits any receiver. */
+  default CompletableFuture<byte[]> readChunk(int index) {
+    return readChunk(index, LongSet.of());
+  }
 }

@@ -5,9 +5,9 @@ import keel.core.MalformedDataException;
 import keel.core.RecordScan;
 
 /**
- * Converts a run of live records to the columns that a join transfers, and back to the same bytes.
- * Each column holds one field, so that a compressor which knows only the frequencies of its bytes
- * comes near to its entropy. See journal/history-record-size.md.
+ * Converts a run of records to the columns that a join transfers, and back to the same bytes. Each
+ * column holds one field, so that a compressor which knows only the frequencies of its bytes comes
+ * near to its entropy. See journal/history-record-size.md.
  *
  * <p>The columns are those of the {@link TokenDictionary}; the {@link BitStream}; for each record
  * its key minus the previous one, times 2, plus 1 if it is indexed; the index flags, value and time

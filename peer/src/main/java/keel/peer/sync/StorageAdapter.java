@@ -1,5 +1,6 @@
 package keel.peer.sync;
 
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -200,8 +201,8 @@ final class StorageAdapter implements keel.replication.Replica {
     }
 
     @Override
-    public CompletableFuture<byte[]> readChunk(int index) {
-      return source.readChunk(index);
+    public CompletableFuture<byte[]> readChunk(int index, LongSet retainedDigests) {
+      return source.readChunk(index, retainedDigests);
     }
   }
 
@@ -209,6 +210,16 @@ final class StorageAdapter implements keel.replication.Replica {
     @Override
     public CompletableFuture<Boolean> acceptChunk(byte[] chunk) {
       return receiver.acceptChunk(chunk);
+    }
+
+    @Override
+    public LongSet listRetainedDigests() {
+      return receiver.listRetainedDigests();
+    }
+
+    @Override
+    public void restartTransfer() {
+      receiver.restartTransfer();
     }
 
     @Override

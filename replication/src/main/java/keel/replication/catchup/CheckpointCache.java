@@ -1,5 +1,6 @@
 package keel.replication.catchup;
 
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -49,11 +50,14 @@ final class CheckpointCache {
     }
 
     @Override
-    public CompletableFuture<byte[]> readChunk(int index) {
+    public CompletableFuture<byte[]> readChunk(int index, LongSet retainedDigests) {
       usedMillis = context.getMillis();
+      if (origin != null && !retainedDigests.isEmpty()) {
+        return origin.readChunk(index, retainedDigests);
+      }
       CompletableFuture<byte[]> chunk = chunks.get(index);
       if (chunk == null) {
-        chunk = Objects.requireNonNull(origin).readChunk(index);
+        chunk = Objects.requireNonNull(origin).readChunk(index, LongSet.of());
         addChunk(index, chunk);
       }
       return chunk;
@@ -106,7 +110,7 @@ final class CheckpointCache {
     return cached;
   }
 
-  /** Adds a downloaded chunk that the replica has validated and stored. */
+  /** Adds a downloaded chunk that the replica has validated and stored, and that omits nothing. */
   void addReceivedChunk(CheckpointReader.Chunk chunk, byte[] bytes) {
     if (chunk.index() == 0) {
       cached = new Cached(chunk, null);

@@ -1,5 +1,7 @@
 package keel.replication.catchup;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -40,6 +42,7 @@ final class CheckpointReader implements PartReader {
   private final Context context;
   private final CompletableFuture<Replica.CheckpointSource> opening;
   private final long resumedId;
+  private final LongSet retainedDigests;
   private final ArrayDeque<CompletableFuture<Optional<Part>>> reads = new ArrayDeque<>();
   private Replica.@Nullable CheckpointSource source;
   private int nextIndex;
@@ -48,7 +51,9 @@ final class CheckpointReader implements PartReader {
       Context context,
       CompletableFuture<Replica.CheckpointSource> opening,
       long resumedId,
-      int resumedIndex) {
+      int resumedIndex,
+      LongSet retainedDigests) {
+    this.retainedDigests = retainedDigests;
     this.opening = opening;
     this.context = context;
     this.resumedId = resumedId;
@@ -60,11 +65,14 @@ final class CheckpointReader implements PartReader {
    *
    * @param hasWaited whether this peer is a joiner that a busy source has refused
    */
-  static byte[] encodeParameters(@Nullable Chunk last, boolean hasWaited, Version required) {
+  static byte[] encodeParameters(
+      @Nullable Chunk last, boolean hasWaited, Version required, LongSet retainedDigests) {
     ByteWriter writer = new ByteWriter(32);
     writer.writeVarint(last == null ? 0 : last.checkpointId);
     writer.writeVarint(last == null ? 0 : last.index + 1);
     writer.writeByte(hasWaited ? 1 : 0);
+    writer.writeVarint(retainedDigests.size());
+    retainedDigests.forEach(writer::writeLong);
     Counters.copyOf(required).writeTo(writer);
     return writer.toByteArray();
   }
@@ -75,10 +83,18 @@ final class CheckpointReader implements PartReader {
     long resumedId = parameters.readVarint();
     int resumedIndex = parameters.readInt(Integer.MAX_VALUE);
     boolean acceptsRecent = parameters.readInt(1) == 1 || isConcurrentJoin;
+    LongSet retainedDigests = new LongOpenHashSet();
+    for (int count = parameters.readCount(); count > 0; count--) {
+      retainedDigests.add(parameters.readLong());
+    }
     return context.replica.isComplete()
             && Counters.readFrom(parameters).isCoveredBy(context.version)
         ? new CheckpointReader(
-            context, cache.openSource(resumedId, acceptsRecent), resumedId, resumedIndex)
+            context,
+            cache.openSource(resumedId, acceptsRecent && retainedDigests.isEmpty()),
+            resumedId,
+            resumedIndex,
+            retainedDigests)
         : null;
   }
 
@@ -92,7 +108,7 @@ final class CheckpointReader implements PartReader {
           new Chunk(source.getId(), nextIndex, source.getLiveChunkCount(), source.getChunkCount());
       reads.add(
           source
-              .readChunk(nextIndex)
+              .readChunk(nextIndex, retainedDigests)
               .thenApply(bytes -> Optional.of(new Part(chunk.encode(), bytes))));
     }
     return reads.isEmpty() ? CompletableFuture.completedFuture(Optional.empty()) : reads.remove();

@@ -2,8 +2,13 @@ package keel.simulator.replication;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -449,7 +454,10 @@ final class FakeReplica implements Replica {
     return completedFuture(null);
   }
 
-  /** The live chunks are a 0 and edits; then come one-byte chunks: 1, and last 2. */
+  /**
+   * The live chunks are a 0 and edits, or a 3 and the digest of such a chunk; then come one-byte
+   * chunks: 1, and last 2.
+   */
   @Override
   public CompletableFuture<CheckpointSource> openCheckpointSource(long resumedId) {
 
@@ -485,23 +493,40 @@ final class FakeReplica implements Replica {
       }
 
       @Override
-      public CompletableFuture<byte[]> readChunk(int index) {
+      public CompletableFuture<byte[]> readChunk(int index, LongSet retainedDigests) {
         encodedChunkCount++;
         byte kind = (byte) (index == getChunkCount() - 1 ? 2 : 1);
         byte[] bytes = index < chunks.size() ? chunks.get(index) : new byte[] {kind};
-        return CompletableFuture.supplyAsync(() -> bytes, getWorker());
+        long digest = computeChunkDigest(bytes);
+        byte[] sent =
+            retainedDigests.contains(digest)
+                ? ByteBuffer.allocate(9).put((byte) 3).putLong(digest).array()
+                : bytes;
+        return CompletableFuture.supplyAsync(() -> sent, getWorker());
       }
     };
+  }
+
+  private static long computeChunkDigest(byte[] chunk) {
+    long digest = 0;
+    for (byte value : chunk) {
+      digest = Hashes.combine(digest, value);
+    }
+    return digest;
   }
 
   @Override
   public CheckpointSink openCheckpointSink() {
     List<Edit> received = new ArrayList<>();
+    Long2ObjectMap<byte[]> chunksByDigest = new Long2ObjectOpenHashMap<>();
     return new CheckpointSink() {
       @Override
-      public CompletableFuture<Boolean> acceptChunk(byte[] chunk) {
-        storedChunkCount++;
+      public CompletableFuture<Boolean> acceptChunk(byte[] sent) {
+        boolean isRetained = sent[0] == 3;
+        byte[] chunk = isRetained ? chunksByDigest.get(ByteBuffer.wrap(sent).getLong(1)) : sent;
+        storedChunkCount += isRetained ? 0 : 1;
         if (chunk[0] == 0) {
+          chunksByDigest.put(computeChunkDigest(chunk), chunk);
           received.addAll(new EditCodec().decodeEdits(Arrays.copyOfRange(chunk, 1, chunk.length)));
         } else if (chunk[0] == 2) {
           hasManual = true;
@@ -509,6 +534,16 @@ final class FakeReplica implements Replica {
           gainEdits(received, null);
         }
         return completedFuture(chunk[0] == 2);
+      }
+
+      @Override
+      public LongSet listRetainedDigests() {
+        return new LongOpenHashSet(chunksByDigest.keySet());
+      }
+
+      @Override
+      public void restartTransfer() {
+        received.clear();
       }
 
       @Override

@@ -8,7 +8,6 @@ import keel.simulator.network.AccessLink;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class JoinTest {
   @ParameterizedTest
@@ -94,9 +93,6 @@ class JoinTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the checkpoints of two sources have different chunks",
-      withExceptions = AssertionError.class)
   void joinResumesAtNextChunkFromAnotherSource() {
     SimulatedCluster cluster = new SimulatedCluster(4, 2);
     SimulatedPeer founder = cluster.peers.getFirst();

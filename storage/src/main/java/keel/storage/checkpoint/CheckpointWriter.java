@@ -38,7 +38,7 @@ public final class CheckpointWriter implements AutoCloseable {
   private static final long MIN_TIER_BYTES = 64 << 10;
 
   /** Keeps a merged segment well under the 2 GiB limit of one mapping. */
-  private static final long MAX_SEGMENT_BYTES = 512 << 20;
+  public static final long MAX_SEGMENT_BYTES = 512 << 20;
 
   /** Bounds the time for which a merge of replies delays the next checkpoint. */
   private static final long MAX_REPLY_TABLE_BYTES = 64 << 20;

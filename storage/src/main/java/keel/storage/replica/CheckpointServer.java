@@ -14,8 +14,8 @@ import keel.storage.file.Failures;
 import keel.storage.table.RecordTable;
 import keel.storage.table.TableStore;
 import keel.storage.task.Tasks;
-import keel.storage.transfer.LiveChunks;
 import keel.storage.transfer.RecentHistory;
+import keel.storage.transfer.RecordChunks;
 import keel.storage.transfer.TransferImage;
 import org.jspecify.annotations.Nullable;
 
@@ -115,7 +115,7 @@ final class CheckpointServer {
         || sampledTable.dictionary().isCompletedExceptionally()) {
       sampledTable =
           new SampledTable(
-              table, Tasks.callOnWorker(environment, () -> LiveChunks.createDictionary(table)));
+              table, Tasks.callOnWorker(environment, () -> RecordChunks.createDictionary(table)));
     }
     return sampledTable.dictionary();
   }

@@ -95,7 +95,7 @@ public record TableBlock(
     return new TableBlock(target, targetOffset, length, firstKey, lastKey, indexedRecords);
   }
 
-  static void checkOrder(long previousKey, long key) {
+  public static void checkOrder(long previousKey, long key) {
     if (key <= previousKey) {
       throw new MalformedDataException("record key " + key + " follows key " + previousKey);
     }

@@ -1,5 +1,6 @@
 package keel.storage.transfer;
 
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,6 +60,8 @@ public final class CheckpointDownload implements CheckpointReceiver {
   private final ArrayDeque<CompletableFuture<Boolean>> recentResults = new ArrayDeque<>();
 
   private @Nullable CompletableFuture<TransferChunk> firstChunk;
+  private CompletableFuture<TransferChunk.Retained> retained =
+      CompletableFuture.completedFuture(TransferChunk.Retained.EMPTY);
   private int acceptedCount;
   private @Nullable StorageException failure;
   private @Nullable CompletableFuture<Void> drained;
@@ -83,18 +86,47 @@ public final class CheckpointDownload implements CheckpointReceiver {
     return result;
   }
 
+  @Override
+  public LongSet listRetainedDigests() {
+    return decoder.listDigests();
+  }
+
+  @Override
+  public void restartTransfer() {
+    firstChunk = null;
+    acceptedCount = 0;
+    recentResults.clear();
+    retained =
+        jobs.enqueue(
+            () -> {
+              checkUsable();
+              return Tasks.callOnWorker(environment, decoder::restartTransfer);
+            });
+  }
+
   private CompletableFuture<TransferChunk> decodeChunk(byte[] bytes) {
     int index = acceptedCount++;
     if (firstChunk == null) {
-      firstChunk = Tasks.callOnWorker(environment, () -> TransferChunk.decode(bytes, index, null));
+      firstChunk = decodeOnWorker(bytes, index, null, retained);
       return firstChunk;
     }
     CompletableFuture<TransferChunk> ready =
         recentResults.size() < MAX_DECODED_COUNT
             ? firstChunk
             : recentResults.remove().thenCombine(firstChunk, (_, first) -> first);
-    return ready.thenCompose(
-        first -> Tasks.callOnWorker(environment, () -> TransferChunk.decode(bytes, index, first)));
+    CompletableFuture<TransferChunk.Retained> current = retained;
+    return ready.thenCompose(first -> decodeOnWorker(bytes, index, first, current));
+  }
+
+  private CompletableFuture<TransferChunk> decodeOnWorker(
+      byte[] bytes,
+      int index,
+      @Nullable TransferChunk first,
+      CompletableFuture<TransferChunk.Retained> reusable) {
+    return reusable.thenCompose(
+        records ->
+            Tasks.callOnWorker(
+                environment, () -> TransferChunk.decode(bytes, index, first, records)));
   }
 
   private CompletableFuture<Boolean> storeChunk(CompletableFuture<TransferChunk> decoded) {

@@ -1,7 +1,8 @@
 package keel.storage.transfer;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
@@ -9,28 +10,18 @@ import java.util.concurrent.atomic.AtomicLong;
 import keel.core.Edit;
 import keel.core.MalformedDataException;
 import keel.storage.disk.Disk;
+import keel.storage.file.BlockFileWriter;
 import keel.storage.file.Failures;
 import keel.storage.file.FileNames;
-import keel.storage.table.CompressedRecords;
-import keel.storage.table.RecordTable;
-import keel.storage.table.TableBlock;
-import keel.storage.table.TableCopier;
 import keel.storage.table.TableStore;
-import keel.storage.table.TableWriter;
 import keel.storage.transfer.TransferImage.Kind;
-import org.jspecify.annotations.Nullable;
 
 /** Checks the chunks of a {@link TransferImage} and writes them as tables. One worker at a time. */
 final class ChunkDecoder implements AutoCloseable {
 
-  private final Disk disk;
   private final UUID manualId;
-  private final AtomicLong fileNumbers;
-  private final TableWriter liveWriter;
-  private final TableWriter deletedWriter;
-  private final List<RecordTable> memorySegments = new ArrayList<>();
-  private final List<RecordTable> liveTables = new ArrayList<>();
-  private @Nullable TableCopier copier;
+  private final ReceivedRecords live;
+  private final ReceivedRecords archived;
   private List<Edit> recentEdits = List.of();
   private byte[] header = new byte[0];
   private int liveChunkCount = Integer.MAX_VALUE;
@@ -39,18 +30,31 @@ final class ChunkDecoder implements AutoCloseable {
   private boolean isComplete;
 
   ChunkDecoder(Disk disk, UUID manualId, AtomicLong fileNumbers, int liveSyncIntervalBytes) {
-    this.disk = disk;
     this.manualId = manualId;
-    this.fileNumbers = fileNumbers;
-    liveWriter =
-        new TableWriter(
-            disk, FileNames.Kind.LIVE, fileNumbers.incrementAndGet(), liveSyncIntervalBytes);
-    deletedWriter = new TableWriter(disk, FileNames.Kind.MEMORY, fileNumbers.incrementAndGet());
+    live = new ReceivedRecords(disk, FileNames.Kind.LIVE, fileNumbers, liveSyncIntervalBytes);
+    archived =
+        new ReceivedRecords(
+            disk, FileNames.Kind.MEMORY, fileNumbers, BlockFileWriter.SYNC_INTERVAL_BYTES);
   }
 
   /** Returns the parts that are complete. */
   TableStore getStore() {
-    return new TableStore(header, List.copyOf(liveTables), List.copyOf(memorySegments), isComplete);
+    return new TableStore(header, live.listTables(), archived.listTables(), isComplete);
+  }
+
+  /** Returns the digests of the groups that {@link #restartTransfer} would retain. */
+  LongSet listDigests() {
+    LongSet digests = new LongOpenHashSet(live.listDigests());
+    digests.addAll(archived.listDigests());
+    return digests;
+  }
+
+  /** Expects the first chunk of another image, and returns what its chunks may refer to. */
+  TransferChunk.Retained restartTransfer() throws IOException {
+    live.restartTransfer();
+    archived.restartTransfer();
+    nextIndex = 0;
+    return new TransferChunk.Retained(live.getRetained(), archived.getRetained());
   }
 
   List<Edit> getRecentEdits() {
@@ -64,11 +68,8 @@ final class ChunkDecoder implements AutoCloseable {
 
   @Override
   public void close() {
-    liveWriter.close();
-    deletedWriter.close();
-    if (copier != null) {
-      copier.close();
-    }
+    live.close();
+    archived.close();
   }
 
   private boolean storeContent(TransferChunk chunk) throws IOException {
@@ -79,24 +80,15 @@ final class ChunkDecoder implements AutoCloseable {
     nextIndex++;
     switch (kind) {
       case DESCRIPTOR -> acceptDescriptor(chunk.descriptor());
-      case LIVE_RECORDS -> {
-        LiveChunks.Buffers buffers = Objects.requireNonNull(chunk.blocks());
-        for (TableBlock block : buffers.blocks) {
-          liveWriter.addBlock(block);
-        }
-        buffers.release();
-      }
-      case DELETED_RECORDS -> deletedWriter.addRecords(CompressedRecords.decode(chunk.body()));
-
-      case SEGMENT_BYTES -> copyBytes(chunk);
-      case SEGMENT_END -> memorySegments.add(finishCopy(chunk));
+      case LIVE_RECORDS -> live.addChunk(Objects.requireNonNull(chunk.blocks()));
+      case ARCHIVED_RECORDS -> archived.addChunk(Objects.requireNonNull(chunk.blocks()));
       case RECENT_EDITS -> recentEdits = RecentHistory.decodeEdits(chunk.body());
     }
     if (nextIndex == liveChunkCount) {
-      liveTables.addAll(liveWriter.finish());
+      live.finishTable();
     }
     if (nextIndex == chunkCount) {
-      memorySegments.addAll(0, deletedWriter.finish());
+      archived.finishTable();
       isComplete = true;
     }
     return isComplete;
@@ -105,28 +97,10 @@ final class ChunkDecoder implements AutoCloseable {
   private boolean isExpected(Kind kind) {
     return switch (kind) {
       case DESCRIPTOR -> nextIndex == 0;
-      case LIVE_RECORDS -> nextIndex > 0 && nextIndex < liveChunkCount && copier == null;
-
-      case DELETED_RECORDS ->
-          nextIndex >= liveChunkCount && nextIndex < chunkCount && copier == null;
-      case SEGMENT_BYTES -> nextIndex >= liveChunkCount && nextIndex < chunkCount - 1;
-      case SEGMENT_END -> nextIndex >= liveChunkCount && nextIndex < chunkCount;
-      case RECENT_EDITS -> nextIndex == chunkCount - 1 && copier == null;
+      case LIVE_RECORDS -> nextIndex > 0 && nextIndex < liveChunkCount;
+      case ARCHIVED_RECORDS -> nextIndex >= liveChunkCount && nextIndex < chunkCount;
+      case RECENT_EDITS -> nextIndex == chunkCount - 1;
     };
-  }
-
-  private TableCopier copyBytes(TransferChunk chunk) throws IOException {
-    if (copier == null) {
-      copier = new TableCopier(disk, FileNames.Kind.MEMORY, fileNumbers.incrementAndGet());
-    }
-    copier.appendBytes(chunk.body());
-    return copier;
-  }
-
-  private RecordTable finishCopy(TransferChunk chunk) throws IOException {
-    RecordTable table = copyBytes(chunk).finish();
-    copier = null;
-    return table;
   }
 
   private void acceptDescriptor(TransferChunk.Descriptor descriptor) {

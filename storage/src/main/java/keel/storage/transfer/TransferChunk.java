@@ -9,6 +9,7 @@ import keel.storage.file.Compression;
 import keel.storage.file.Encodings;
 import keel.storage.file.Failures;
 import keel.storage.file.FileFormat;
+import keel.storage.file.FileNames;
 import keel.storage.transfer.TransferImage.Kind;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * A chunk of a {@link TransferImage}, decoded as far as is possible without the chunks before it,
  * so that several workers can do that at once.
  *
- * @param blocks the records of a chunk of the kind {@link Kind#LIVE_RECORDS}
+ * @param blocks the records of a chunk of a kind that has records
  * @param descriptor that of the chunk's transfer
  */
 record TransferChunk(
@@ -24,7 +25,7 @@ record TransferChunk(
     int index,
     Kind kind,
     byte[] body,
-    LiveChunks.@Nullable Buffers blocks,
+    RecordChunks.@Nullable Buffers blocks,
     Descriptor descriptor) {
   private static final Kind[] KINDS = Kind.values();
 
@@ -36,11 +37,17 @@ record TransferChunk(
       byte[] header,
       TokenDictionary dictionary) {}
 
+  /** The records of earlier transfers, which a chunk may name instead of holding them. */
+  record Retained(RetainedRecords live, RetainedRecords archived) {
+    static final Retained EMPTY = new Retained(RetainedRecords.EMPTY, RetainedRecords.EMPTY);
+  }
+
   /** Decodes the chunk that is expected at {@code index}; {@code first} is null for index 0. */
-  static TransferChunk decode(byte[] bytes, int index, @Nullable TransferChunk first)
+  static TransferChunk decode(
+      byte[] bytes, int index, @Nullable TransferChunk first, Retained retained)
       throws IOException {
     ByteReader reader = FileFormat.TRANSFER_CHUNK.decodeEnvelope(formatName(index), bytes);
-    return Failures.decode(formatName(index), () -> decodePayload(reader, index, first));
+    return Failures.decode(formatName(index), () -> decodePayload(reader, index, first, retained));
   }
 
   static String formatName(int index) {
@@ -48,7 +55,7 @@ record TransferChunk(
   }
 
   private static TransferChunk decodePayload(
-      ByteReader reader, int expectedIndex, @Nullable TransferChunk first) {
+      ByteReader reader, int expectedIndex, @Nullable TransferChunk first, Retained retained) {
     long imageId = reader.readLong();
     int index = reader.readInt(Integer.MAX_VALUE);
     Kind kind = KINDS[reader.readInt(KINDS.length - 1)];
@@ -63,10 +70,16 @@ record TransferChunk(
       throw new MalformedDataException("it belongs to another transfer");
     }
 
-    if (kind != Kind.LIVE_RECORDS) {
+    if (kind == Kind.RECENT_EDITS) {
       return new TransferChunk(imageId, index, kind, body, null, first.descriptor);
     }
-    LiveChunks.Buffers blocks = LiveChunks.decodeBlocks(body, first.descriptor.dictionary);
+    boolean isLive = kind == Kind.LIVE_RECORDS;
+    RecordChunks.Buffers blocks =
+        RecordChunks.decodeBlocks(
+            body,
+            first.descriptor.dictionary,
+            isLive ? FileNames.Kind.LIVE : FileNames.Kind.MEMORY,
+            isLive ? retained.live : retained.archived);
     return new TransferChunk(imageId, index, kind, new byte[0], blocks, first.descriptor);
   }
 

@@ -1,13 +1,13 @@
 package keel.storage.transfer;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.objects.ObjectArrayList;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import keel.core.ByteWriter;
 import keel.core.Hashes;
 import keel.core.RecordScan;
@@ -15,11 +15,9 @@ import keel.core.codec.TokenDictionary;
 import keel.storage.CheckpointSource;
 import keel.storage.Manifest;
 import keel.storage.StorageEnvironment;
-import keel.storage.file.BlockFile;
 import keel.storage.file.Compression;
 import keel.storage.file.Encodings;
 import keel.storage.file.FileFormat;
-import keel.storage.table.CompressedRecords;
 import keel.storage.table.LiveTable;
 import keel.storage.table.MergingScan;
 import keel.storage.table.RecordTable;
@@ -42,27 +40,25 @@ public final class TransferImage implements CheckpointSource {
      */
     DESCRIPTOR,
     /**
-     * {@link LiveChunks} of the records that are not archivable; keys ascend through these chunks.
+     * {@link RecordChunks} of the records that are not archivable; keys ascend through these
+     * chunks.
      */
     LIVE_RECORDS,
-    /** {@link CompressedRecords} of the archivable records that no memory-area segment has yet. */
-    DELETED_RECORDS,
-    /** The next bytes of the file of a memory-area segment. The newest segment comes first. */
-    SEGMENT_BYTES,
-    /** The last bytes of such a file. */
-    SEGMENT_END,
+    /** The same for the archivable records: the memory area. */
+    ARCHIVED_RECORDS,
+
     /** A Zstandard frame of the length-prefixed edits of a {@link RecentHistory}, or nothing. */
     RECENT_EDITS
   }
 
-  /** Each column of a live chunk has its own code table, which smaller chunks would repeat. */
+  /** Each column of a chunk has its own code table, which smaller chunks would repeat. */
   private static final int LIVE_CHUNK_BLOCK_COUNT = (1 << 20) / LiveTable.BLOCK_BYTES;
 
-  private static final int DELETED_CHUNK_BLOCK_COUNT = (256 << 10) / LiveTable.BLOCK_BYTES;
+  /** The blocks of a segment hold twice as many bytes. */
+  private static final int ARCHIVED_CHUNK_BLOCK_COUNT = LIVE_CHUNK_BLOCK_COUNT / 2;
 
-  private static final int SEGMENT_CHUNK_BYTES = 128 << 10;
-
-  private record ChunkPlan(Kind kind, Supplier<byte[]> body) {}
+  /** {@code body} takes the digests of the groups that the receiver retains. */
+  private record ChunkPlan(Kind kind, Function<LongSet, byte[]> body) {}
 
   private final StorageEnvironment environment;
   private final long id;
@@ -88,17 +84,17 @@ public final class TransferImage implements CheckpointSource {
     }
     List<RecordTable> tables = store.liveTables();
     id = Math.max(1, hash >>> 1);
-    chunks.add(new ChunkPlan(Kind.DESCRIPTOR, () -> encodeDescriptor(manifest.manualId(), store)));
+    chunks.add(new ChunkPlan(Kind.DESCRIPTOR, _ -> encodeDescriptor(manifest.manualId(), store)));
     planRecords(Kind.LIVE_RECORDS, tables, LIVE_CHUNK_BLOCK_COUNT);
     liveChunkCount = chunks.size();
-    // The oldest live table has no archivable record.
-    planRecords(
-        Kind.DELETED_RECORDS,
-        tables.subList(0, Math.max(0, tables.size() - 1)),
-        DELETED_CHUNK_BLOCK_COUNT);
-    store.memorySegments().forEach(this::planFile);
+    // The oldest live table has no archivable record. It is sent whole, so it still hides the old
+    // record of a restored node.
+    List<RecordTable> archivedTables =
+        TableStore.concatenate(
+            tables.subList(0, Math.max(0, tables.size() - 1)), store.memorySegments());
+    planRecords(Kind.ARCHIVED_RECORDS, archivedTables, ARCHIVED_CHUNK_BLOCK_COUNT);
     if (history.maxBytes() > 0) {
-      chunks.add(new ChunkPlan(Kind.RECENT_EDITS, history::encodeEdits));
+      chunks.add(new ChunkPlan(Kind.RECENT_EDITS, _ -> history.encodeEdits()));
     }
   }
 
@@ -118,12 +114,12 @@ public final class TransferImage implements CheckpointSource {
   }
 
   @Override
-  public CompletableFuture<byte[]> readChunk(int index) {
-    return Tasks.callOnWorker(environment, () -> encodeChunk(index));
+  public CompletableFuture<byte[]> readChunk(int index, LongSet retainedDigests) {
+    return Tasks.callOnWorker(environment, () -> encodeChunk(index, retainedDigests));
   }
 
-  private byte[] encodeChunk(int index) {
-    byte[] body = chunks.get(index).body().get();
+  private byte[] encodeChunk(int index, LongSet retainedDigests) {
+    byte[] body = chunks.get(index).body().apply(retainedDigests);
     ByteWriter writer = new ByteWriter(body.length + 32);
     writer.writeLong(id);
     writer.writeVarint(index);
@@ -152,38 +148,19 @@ public final class TransferImage implements CheckpointSource {
       int end = start + blockCount;
       long minKey = start == 0 ? 0 : keys.getLong(start);
       long maxKey = end < keys.size() ? keys.getLong(end) - 1 : Long.MAX_VALUE;
-      chunks.add(new ChunkPlan(kind, () -> encodeRecords(kind, tables, minKey, maxKey)));
+      chunks.add(
+          new ChunkPlan(
+              kind,
+              digests ->
+                  RecordChunks.encodeRecords(
+                      scanRecords(kind, tables, minKey, maxKey), dictionary, digests)));
     }
   }
 
-  private byte[] encodeRecords(Kind kind, List<RecordTable> tables, long minKey, long maxKey) {
-    boolean isArchivable = kind == Kind.DELETED_RECORDS;
-    RecordScan records =
-        new MergingScan(tables, minKey, maxKey)
-            .filterRecords(record -> record.isArchivable == isArchivable);
-    return isArchivable
-        ? CompressedRecords.encode(new ObjectArrayList<>(records.toIterator()))
-        : LiveChunks.encodeRecords(records, dictionary);
-  }
-
-  private void planFile(RecordTable table) {
-    BlockFile file = table.file;
-
-    for (int start = 0, end; start < file.getBlockCount(); start = end) {
-      end = start + 1;
-      while (end < file.getBlockCount()
-          && file.getOffset(end) - file.getOffset(start) < SEGMENT_CHUNK_BYTES) {
-        end++;
-      }
-      chunks.add(planFileRange(table, start, end));
-    }
-  }
-
-  private static ChunkPlan planFileRange(RecordTable table, int firstBlock, int endBlock) {
-    boolean isEnd = endBlock == table.file.getBlockCount();
-
-    return new ChunkPlan(
-        isEnd ? Kind.SEGMENT_END : Kind.SEGMENT_BYTES,
-        () -> table.copyFileRange(firstBlock, endBlock));
+  private static RecordScan scanRecords(
+      Kind kind, List<RecordTable> tables, long minKey, long maxKey) {
+    boolean isArchivable = kind == Kind.ARCHIVED_RECORDS;
+    return new MergingScan(tables, minKey, maxKey)
+        .filterRecords(record -> record.isArchivable == isArchivable);
   }
 }

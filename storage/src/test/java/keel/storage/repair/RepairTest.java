@@ -38,6 +38,7 @@ import keel.storage.checkpoint.TableSpares;
 import keel.storage.directory.DataDirectory;
 import keel.storage.disk.Disk;
 import keel.storage.file.DiskFiles;
+import keel.storage.file.FileFormat;
 import keel.storage.file.FileNames;
 import keel.storage.file.RepairRequest;
 import keel.storage.table.TableStore;
@@ -356,15 +357,14 @@ class RepairTest {
   }
 
   @Test
-  void sourceSendsNoSegmentWithADamagedHeaderOrFooter() throws IOException {
+  void sourceSendsNoRecordOfADamagedSegmentBlock() throws IOException {
     save(runtime, replica, new Operation.Delete(getChapter(replica, 1)));
     runtime.await(replica.writeCheckpoint());
     String name = FileNames.listNumbered(disk, FileNames.Kind.MEMORY).getFirst().toString();
-    for (long offset : List.of(0L, DiskFiles.readFile(disk, name).length - 10L)) {
-      disk.flipBit(name, offset * 8);
-      assertThatThrownBy(() -> Fixtures.readChunks(runtime, replica)).hasMessageContaining(name);
-      disk.flipBit(name, offset * 8);
-    }
+    disk.flipBit(name, (FileFormat.HEADER_BYTES + 10) * 8);
+
+    assertThatThrownBy(() -> Fixtures.readChunks(runtime, replica)).hasMessageContaining(name);
+
     assertThat(RepairRequest.exists(disk)).isTrue();
   }
 

@@ -32,7 +32,7 @@ final class LiveRecords {
 
   LiveRecords(Path dataDirectory) throws IOException {
     store = Checkpoint.read(new LocalDisk(dataDirectory)).store();
-    dictionary = LiveChunks.createDictionary(store.liveTables().getLast());
+    dictionary = RecordChunks.createDictionary(store.liveTables().getLast());
     Document document = Document.open(store, 0, new SplittableRandom(1));
     rootId = document.getRootId();
     // Only the indexes of sites and symbols matter here.

@@ -1,5 +1,6 @@
 package keel.storage.transfer;
 
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -84,7 +85,7 @@ final class LiveStateBenchmark {
             nodes.stream()
                 .map(node -> new NodeRecord(node.id, records.encoder.encode(node)))
                 .iterator());
-    return LiveChunks.encodeRecords(scan, records.dictionary).length;
+    return RecordChunks.encodeRecords(scan, records.dictionary, LongSet.of()).length;
   }
 
   private void countSegments(Node node) {

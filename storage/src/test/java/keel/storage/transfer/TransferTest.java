@@ -19,13 +19,18 @@ import static keel.storage.Fixtures.sendEdits;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import keel.core.ArchiveUnavailableException;
 import keel.core.Edit;
 import keel.core.EditRange;
 import keel.core.Id;
+import keel.core.NodeContent;
 import keel.core.NodeState;
 import keel.core.Operation;
 import keel.core.Position;
@@ -40,6 +45,8 @@ import keel.storage.StorageException.Code;
 import keel.storage.TestRuntime;
 import keel.storage.directory.DataDirectory;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TransferTest {
   private final TestRuntime runtime = new TestRuntime(1);
@@ -236,6 +243,108 @@ class TransferTest {
     runtime.nowMillis += 3_600_000;
     reopened.runMaintenance();
     assertThat(runtime.await(reopened.openCheckpointSource(id)).getId()).isNotEqualTo(id);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  void joinReusesTheRecordsOfInterruptedTransfersFromOtherSources(int seed) {
+    Random random = new Random(seed);
+    MemoryDisk originDisk = new MemoryDisk();
+    Fixtures.create(runtime, originDisk, createRandomManual(random));
+    Replica founder = open(runtime, originDisk);
+    for (int index = 0; index < 4; index++) {
+      save(runtime, founder, new Operation.Delete(getChapter(founder, 1)));
+    }
+    List<Replica> sources = List.of(founder, join(runtime, founder, new MemoryDisk()));
+    MemoryDisk joinedDisk = new MemoryDisk();
+    CheckpointReceiver receiver = beginJoin(runtime, founder.getManifest(), joinedDisk);
+    for (int attempt = 0; attempt < 4; attempt++) {
+      Replica source = sources.get(attempt % 2);
+      changeRandomParagraphs(source, random);
+      CheckpointSource image = runtime.await(source.openCheckpointSource(0));
+      int maxCount = image.getChunkCount() - 1;
+      transferChunks(
+          image, receiver, attempt == seed % 4 ? maxCount : 1 + random.nextInt(maxCount));
+      receiver.restartTransfer();
+      runtime.runAllTasks();
+    }
+    Replica source = sources.get(seed % 2);
+    CheckpointSource image = runtime.await(source.openCheckpointSource(0));
+    long fullBytes = readChunks(runtime, source).stream().mapToLong(chunk -> chunk.length).sum();
+    long descriptorAndHistoryBytes =
+        runtime.await(image.readChunk(0)).length
+            + runtime.await(image.readChunk(image.getChunkCount() - 1)).length;
+
+    long receivedBytes = transferChunks(image, receiver, image.getChunkCount());
+
+    assertThat(receivedBytes - descriptorAndHistoryBytes)
+        .isLessThan((fullBytes - descriptorAndHistoryBytes) / 3);
+    Replica joined = runtime.await(receiver.getReplica());
+    receiver.close();
+    runtime.runAllTasks();
+    assertThat(dump(joined.getDocument())).isEqualTo(dump(source.getDocument()));
+    assertThat(joinedDisk.listFiles())
+        .filteredOn(name -> name.endsWith(".live") || name.endsWith(".memory"))
+        .hasSize(2);
+    runtime.await(joined.close());
+    assertVerifies(joinedDisk);
+  }
+
+  @Test
+  void rejectsAChunkThatNamesRecordsOfAnotherReceiver() {
+    CheckpointSource image = runtime.await(origin.openCheckpointSource(0));
+    CheckpointReceiver other = beginJoin(runtime, origin.getManifest(), new MemoryDisk());
+    transferChunks(image, other, 2);
+    List<byte[]> chunks =
+        List.of(
+            runtime.await(image.readChunk(0)),
+            runtime.await(image.readChunk(1, other.listRetainedDigests())));
+
+    CheckpointReceiver receiver = beginJoin(runtime, origin.getManifest(), new MemoryDisk());
+
+    assertFails(
+        Code.CORRUPT, "no retained record group", () -> sendChunks(runtime, chunks, receiver));
+  }
+
+  /** Its text is incompressible, so the bytes of a transfer are proportional to its records. */
+  private static NodeContent createRandomManual(Random random) {
+    List<NodeContent> chapters = new ArrayList<>();
+    for (int index = 0; index < 10; index++) {
+      List<NodeContent> paragraphs =
+          random
+              .longs(3000)
+              .mapToObj(value -> NodeContent.of("para", "", Long.toHexString(value)))
+              .toList();
+      chapters.add(new NodeContent("chapter", "C" + index, "", Map.of(), List.of(), paragraphs));
+    }
+    return new NodeContent("book", "Manual", "", Map.of(), List.of(), chapters);
+  }
+
+  /** The sources never exchange these edits, so each lacks records and changes of the other. */
+  private void changeRandomParagraphs(Replica replica, Random random) {
+    for (int index = 0; index < 4; index++) {
+      List<Id> paragraphs =
+          replica.getDocument().getChildren(getChapter(replica, random.nextInt(6)));
+      Id paragraph = paragraphs.get(random.nextInt(paragraphs.size()));
+      save(
+          runtime,
+          replica,
+          index == 0
+              ? new Operation.Delete(paragraph)
+              : new Operation.Splice(paragraph, 0, 1, "x", null));
+    }
+  }
+
+  /** Returns the bytes of the first {@code chunkCount} chunks. */
+  private long transferChunks(CheckpointSource image, CheckpointReceiver receiver, int chunkCount) {
+    LongSet digests = receiver.listRetainedDigests();
+    long byteCount = 0;
+    for (int index = 0; index < chunkCount; index++) {
+      byte[] chunk = runtime.await(image.readChunk(index, digests));
+      byteCount += chunk.length;
+      runtime.await(receiver.acceptChunk(chunk));
+    }
+    return byteCount;
   }
 
   @Test

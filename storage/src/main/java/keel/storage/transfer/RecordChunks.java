@@ -1,7 +1,10 @@
 package keel.storage.transfer;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -21,12 +24,13 @@ import keel.storage.table.RecordTable;
 import keel.storage.table.TableBlock;
 
 /**
- * The bodies of the transfer chunks that hold live records.
+ * The bodies of the transfer chunks that hold records.
  *
- * <p>Layout: for each of the {@link RecordColumns}, a byte that is 1 if the column is a Zstandard
- * frame and 0 if it is not compressed, and its length-prefixed bytes.
+ * <p>Layout: the count and the digests (8 bytes each) of the omitted {@link RecordGroup}s; and for
+ * each of the {@link RecordColumns}, a byte that is 1 if the column is a Zstandard frame and 0 if
+ * it is not compressed, and its length-prefixed bytes.
  */
-public final class LiveChunks {
+public final class RecordChunks {
   /** The bytes of a table from which the dictionary is made. */
   private static final int SAMPLE_BYTES = 3 << 20;
 
@@ -46,6 +50,7 @@ public final class LiveChunks {
    */
   static final class Buffers {
     final List<TableBlock> blocks = new ArrayList<>();
+    final List<RecordGroup> groups = new ArrayList<>();
     private final ColumnSet columns = new ColumnSet();
     private final ByteWriter body = new ByteWriter(0);
     private byte[] blockBytes = {};
@@ -63,6 +68,7 @@ public final class LiveChunks {
     /** Gives the arrays to another chunk. */
     void release() {
       blocks.clear();
+      groups.clear();
       blockEnd = 0;
       IDLE_BUFFERS.add(new WeakReference<>(this));
     }
@@ -79,7 +85,7 @@ public final class LiveChunks {
     }
   }
 
-  private LiveChunks() {}
+  private RecordChunks() {}
 
   /** Returns a dictionary for evenly spaced blocks of {@code table}. */
   public static TokenDictionary createDictionary(RecordTable table) {
@@ -95,11 +101,19 @@ public final class LiveChunks {
     return TokenDictionary.fromSample(strings, interval);
   }
 
-  static byte[] encodeRecords(RecordScan records, TokenDictionary dictionary) {
+  /** Omits the groups of {@code retainedDigests}. */
+  static byte[] encodeRecords(
+      RecordScan records, TokenDictionary dictionary, LongSet retainedDigests) {
     Buffers buffers = acquireBuffers();
-    RecordColumns.encodeRecords(records, dictionary, buffers.columns);
+    LongArrayList omittedDigests = new LongArrayList();
+    RecordColumns.encodeRecords(
+        RecordGroup.omitGroups(records, retainedDigests, omittedDigests::add),
+        dictionary,
+        buffers.columns);
     ByteWriter body = buffers.body;
     body.clear();
+    body.writeVarint(omittedDigests.size());
+    omittedDigests.forEach(body::writeLong);
     try (FastCompressor text = new FastCompressor();
         FastCompressor symbols = FastCompressor.createForSymbols()) {
       buffers.columns.forEachColumn(
@@ -111,21 +125,37 @@ public final class LiveChunks {
     return encoded;
   }
 
-  /** Decodes {@code body} to the blocks of a live table, which are valid until their release. */
-  static Buffers decodeBlocks(byte[] body, TokenDictionary dictionary) {
+  /**
+   * Decodes {@code body} to the blocks of a table of {@code kind}, which are valid until their
+   * release.
+   */
+  static Buffers decodeBlocks(
+      byte[] body, TokenDictionary dictionary, FileNames.Kind kind, RetainedRecords retained) {
     Buffers buffers = acquireBuffers();
     ByteReader reader = new ByteReader(body);
-    RecordScan records =
+    long[] omittedDigests = new long[reader.readCount()];
+    Arrays.setAll(omittedDigests, _ -> reader.readLong());
+    RecordScan received =
         RecordColumns.decodeRecords(
             allocator -> readColumn(reader, allocator), dictionary, buffers.columns);
     if (reader.hasRemaining()) {
       throw new MalformedDataException("bytes after the last column at " + reader.getPosition());
     }
-    TableBlock.Builder builder = new TableBlock.Builder(FileNames.Kind.LIVE);
+    received.isArchivable = kind == FileNames.Kind.MEMORY;
+    RecordScan records = retained.insertGroups(received, omittedDigests);
+    TableBlock.Builder builder = new TableBlock.Builder(kind);
+    RecordGroup.Builder group = new RecordGroup.Builder();
     while (records.advance()) {
+      if (group.endsBefore(records.key)) {
+        buffers.groups.add(group.takeGroup());
+      }
+      group.addRecord(records);
       if (builder.addRecord(records)) {
         buffers.addBlock(builder.takeBlock());
       }
+    }
+    if (!group.isEmpty()) {
+      buffers.groups.add(group.takeGroup());
     }
     if (!builder.isEmpty()) {
       buffers.addBlock(builder.takeBlock());

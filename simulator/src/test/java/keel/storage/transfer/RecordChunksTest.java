@@ -2,6 +2,7 @@ package keel.storage.transfer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -21,11 +22,12 @@ import keel.core.codec.TokenDictionary;
 import keel.core.document.Document;
 import keel.simulator.fuzz.Fuzzer;
 import keel.simulator.fuzz.SampleHistory;
+import keel.storage.file.FileNames;
 import keel.storage.table.LiveBlock;
 import keel.storage.table.TableBlock;
 import org.junit.jupiter.api.Test;
 
-class LiveChunksTest {
+class RecordChunksTest {
   private static final List<MemoryNodeStore> STORES = SampleHistory.create(800).stores();
   private static final List<NodeRecord> RECORDS = listRecords(STORES.getLast());
 
@@ -127,10 +129,12 @@ class LiveChunksTest {
   }
 
   private static void assertRoundTrip(List<NodeRecord> records, TokenDictionary dictionary) {
-    LiveChunks.Buffers buffers =
-        LiveChunks.decodeBlocks(
-            LiveChunks.encodeRecords(scanRecords(records), dictionary),
-            TokenDictionary.fromList(dictionary.getList()));
+    RecordChunks.Buffers buffers =
+        RecordChunks.decodeBlocks(
+            RecordChunks.encodeRecords(scanRecords(records), dictionary, LongSet.of()),
+            TokenDictionary.fromList(dictionary.getList()),
+            FileNames.Kind.LIVE,
+            RetainedRecords.EMPTY);
 
     List<NodeRecord> actual = new ArrayList<>();
     RecordScan current = scanRecords(List.of());
@@ -142,8 +146,8 @@ class LiveChunksTest {
         actual.add(current.toRecord());
       }
     }
-    assertThat(actual.stream().map(LiveChunksTest::listFields).toList())
-        .isEqualTo(records.stream().map(LiveChunksTest::listFields).toList());
+    assertThat(actual.stream().map(RecordChunksTest::listFields).toList())
+        .isEqualTo(records.stream().map(RecordChunksTest::listFields).toList());
     buffers.release();
   }
 
