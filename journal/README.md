@@ -112,6 +112,8 @@ the [docs](../README.md) describe the present product. Notes on single faults ar
 - [One presentation of a node](formats-presentation.md)
 - [The status of an edited S1000D module](module-status.md)
 - [Fitting the HTML export on a sheet](print-layout.md)
+- [The static site](static-site.md)
+- [Filtering the manual to one hull](hulls.md)
 - [PDF volumes](pdf-export.md)
 
 ## Tests, proofs and measurements

@@ -10,6 +10,7 @@ import static keel.formats.XmlFixture.applyEdit;
 import static keel.formats.XmlFixture.findNode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -32,6 +33,8 @@ import keel.formats.presentation.ManualTree;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each manual has the hulls H1, H2 and H3, and is exported for H2. */
 class HullFilterTest {
@@ -99,6 +102,28 @@ class HullFilterTest {
         List.of(
             Files.writeString(
                 directory.resolve("h2.xml"), exportText(document, ExportFormat.XML))));
+  }
+
+  @Test
+  void warningThatIsOnlyTextStays() throws IOException {
+    Document document =
+        importChapter(
+            """
+            <para condition='H1'>DANGER! Live wires.</para><para condition='H1'>Note: grey paint.</para>
+            <procedure><step condition='H1'><para>Fit the shim.</para>
+            <itemizedlist><listitem><para>WARNING: The casing is hot.</para></listitem></itemizedlist>
+            <para>Caution</para><para>Sharp edges.</para></step><step><para>Torque.</para></step></procedure>
+            """);
+
+    assertThat(readExports(document))
+        .allSatisfy(
+            (format, text) ->
+                assertThat(text)
+                    .as("%s", format)
+                    .containsSubsequence(
+                        "Live wires.", "casing is hot.", "Sharp edges.", "2. Torque.")
+                    .doesNotContain("grey paint"));
+    assertThat(readExports(document).get(ExportFormat.HTML)).doesNotContain("shim");
   }
 
   @Test
@@ -251,6 +276,33 @@ class HullFilterTest {
       }
     }
     assertThat(retainedCount).isGreaterThan(100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"docbook4/gnucash/index.docbook", "dita/thunderbird/master_control.ditamap"})
+  void realManualWithRandomMarkingsStaysValid(String path) throws Exception {
+    assumeTrue(Files.exists(XmlFixture.CORPUS));
+    Document document = addHulls(XmlFixture.importDocument(XmlFixture.CORPUS.resolve(path)));
+    int unfilteredLength = exportBytes(document, ExportFormat.ZIP, null).length;
+    SplittableRandom random = new SplittableRandom(1);
+    for (NodeView node : XmlFixture.listNodes(document)) {
+      if (node.type().matches("para|p|step|li|listitem|row|sect2|topicref|cmd|ul|table")
+          && random.nextInt(6) == 0) {
+        markNode(document, node.id(), "H1");
+      }
+    }
+    byte[] archive = exportBytes(document, ExportFormat.ZIP, null);
+    List<Path> files = XmlFixture.writeFiles(XmlFixture.readArchive(archive), directory);
+
+    assertThat(archive.length).isLessThan(unfilteredLength * 9 / 10);
+    if (path.startsWith("dita")) {
+      XmlFixture.assertValidDita(files);
+    } else {
+      XmlFixture.assertValidDocBook(4, files);
+    }
+    assertThat(readExports(document))
+        .allSatisfy((_, text) -> assertThat(text).contains("[Not for hull H2]"));
   }
 
   private static boolean isForOtherHulls(List<NodeView> path) {

@@ -34,6 +34,7 @@ import keel.formats.comparison.ChangeBars;
 import keel.formats.comparison.Comparison;
 import keel.formats.importer.ImportedManual;
 import keel.formats.jsonl.ExportScope;
+import keel.formats.presentation.Hulls;
 import org.apache.pdfbox.Loader;
 import org.apache.pdfbox.pdmodel.PDDocument;
 import org.apache.pdfbox.pdmodel.interactive.documentnavigation.outline.PDOutlineItem;
@@ -348,6 +349,29 @@ class PdfExportTest {
                     document, ExportFormat.PDF, ExportScope.MANUAL, closedOutput))
         .hasMessage("disconnected");
     assertThat(renderers).isNotEmpty().noneMatch(ProcessHandle::isAlive);
+  }
+
+  @Test
+  void hullIsNamedOnEachSheetAndKeepsTheWarningOfAnExcludedStep() throws IOException {
+    Document document =
+        importBook(
+            "<chapter><title>Pumps</title>"
+                + FILLER.repeat(80)
+                + "<procedure><step condition='H1'><para>Open.</para><warning><para>Fumes.</para></warning></step>"
+                + "<step><para>Weld.</para></step></procedure></chapter>"
+                + "<chapter condition='H1'><title>Thruster</title><para>Grease.</para></chapter>");
+    XmlFixture.applyEdit(document, Hulls.planListing(document, "H1", true));
+    XmlFixture.applyEdit(document, Hulls.planListing(document, "H2", true));
+    Sheets sheets =
+        exportSheets(
+            document, new ExportRequest(ExportFormat.PDF, ExportScope.MANUAL, null).withHull("H2"));
+
+    assertThat(sheets.texts)
+        .hasSizeGreaterThan(1)
+        .allMatch(text -> text.contains("For hull H2 only"));
+    assertThat(sheets.joinTexts())
+        .containsSubsequence("1. [Not for hull H2]", "Fumes.", "[condition: H1]", "2. Weld.")
+        .doesNotContain("Open.", "Thruster", "Grease.");
   }
 
   private static String repeatMarkup(int count, IntFunction<String> formatter) {

@@ -59,7 +59,10 @@ public final class PrecedingWarnings {
   private final Set<Id> ancestors = new HashSet<>();
   private final Map<Id, Set<List<String>>> visitedConditions = new HashMap<>();
 
-  private PrecedingWarnings(Presenter presenter) {
+  private final BiPredicate<NodeView, Role> isWarning;
+
+  private PrecedingWarnings(Presenter presenter, BiPredicate<NodeView, Role> isWarning) {
+    this.isWarning = isWarning;
     this.presenter = presenter;
     tree = presenter.tree;
   }
@@ -83,7 +86,8 @@ public final class PrecedingWarnings {
   public static Map<Id, Warning> listWarnings(
       Presenter presenter, NodeView root, @Nullable Id scope) {
     ManualTree tree = presenter.tree;
-    PrecedingWarnings finder = new PrecedingWarnings(presenter);
+    PrecedingWarnings finder =
+        new PrecedingWarnings(presenter, (node, role) -> role.isWarning(node));
     List<NodeView> path = tree.listPath(root);
     path.forEach(node -> finder.ancestors.add(node.id()));
     int firstDepth = scope == null ? 0 : path.stream().map(NodeView::id).toList().indexOf(scope);
@@ -107,7 +111,10 @@ public final class PrecedingWarnings {
    * to the content after it: all but those of a whole section or procedure.
    */
   public static Map<Id, Warning> listRetainedWarnings(Presenter presenter, NodeView excluded) {
-    PrecedingWarnings finder = new PrecedingWarnings(presenter);
+    PrecedingWarnings finder =
+        new PrecedingWarnings(
+            presenter,
+            (node, role) -> role.isWarning(node) || presenter.hullFilter.isWarning(node));
     finder.searchNodes(
         List.of(excluded.id()),
         (node, role) ->
@@ -137,7 +144,7 @@ public final class PrecedingWarnings {
           || !visited.add(outerConditions)) {
         continue;
       }
-      if (role.isWarning(node)) {
+      if (isWarning.test(node, role)) {
         addWarning(node.id(), next.presenter, outerConditions);
         continue;
       }

@@ -8,6 +8,7 @@ import keel.core.Id;
 import keel.core.NodeView;
 import keel.core.table.Grid;
 import keel.formats.xml.Reserved;
+import keel.formats.xml.SignalWords;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,7 +78,7 @@ public final class HullFilter {
         || role == Role.ENTRY
         || role == Role.ROWS
         || role == Role.HIDDEN
-        || role.isWarning(node)) {
+        || isWarning(node)) {
       return false;
     }
     NodeView parent = tree.getNode(node.parent());
@@ -86,6 +87,28 @@ public final class HullFilter {
             || !(Profile.HEADING_ROWS.contains(node.type())
                 || Profile.HEADING_ROWS.contains(parent.type())
                 || isSpanned(node)));
+  }
+
+  /**
+   * Returns whether {@code node} is a warning by its type, or is a paragraph or item that starts
+   * with a signal word or follows a bare one.
+   */
+  public boolean isWarning(NodeView node) {
+    Role role = presenter.findRole(node);
+    if ((role != Role.PARAGRAPH && role != Role.ITEM) || node.parent() == null) {
+      return role.isWarning(node);
+    } else if (startsWithWarningWord(node.text())) {
+      return true;
+    }
+    List<Id> siblings = tree.getChildren(tree.getNode(node.parent()));
+    int index = siblings.indexOf(node.id());
+    String previous =
+        role == Role.PARAGRAPH && index > 0 ? tree.getNode(siblings.get(index - 1)).text() : "";
+    return SignalWords.isBareWord(previous) && startsWithWarningWord(previous);
+  }
+
+  private static boolean startsWithWarningWord(String text) {
+    return !SignalWords.findSignalWord(text).matches("|note");
   }
 
   /** Returns whether {@code node} is a note, caution or warning, or is in one. */

@@ -5,20 +5,13 @@ import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import keel.formats.xml.SignalWords;
 import keel.formats.xml.XmlNode;
 
 /** Recognizes warnings, cautions and notes by their style or their signal word. */
 final class Admonitions {
-  private static final String WORDS = "danger|warning|caution|important|notice|note";
   private static final Pattern STYLE_NAME =
-      Pattern.compile("(?i)(?<!\\p{L})(" + WORDS + ")s?(?!\\p{L})");
-
-  /** The word stands alone, or before punctuation: "Note the reading" is an instruction. */
-  private static final Pattern SIGNAL_WORD =
-      Pattern.compile("(?i)[^\\p{L}\\d“\"(]*(" + WORDS + ")(\\h*($|[:!–—])|\\h+-\\h)");
-
-  private static final Pattern UPPER_CASE_SIGNAL_WORD =
-      Pattern.compile("[^\\p{L}\\d“\"(]*(DANGER|WARNING|CAUTION)\\h+\\p{Lu}\\p{Ll}");
+      Pattern.compile("(?i)(?<!\\p{L})(" + SignalWords.WORDS + ")s?(?!\\p{L})");
 
   private Admonitions() {}
 
@@ -27,7 +20,7 @@ final class Admonitions {
     for (String name : styleNames) {
       Matcher word = STYLE_NAME.matcher(name.replaceAll("(?<=\\p{Ll})(?=\\p{Lu})", " "));
       if (word.find()) {
-        return getType(word);
+        return getType(word.group(1));
       }
     }
     return "";
@@ -35,17 +28,11 @@ final class Admonitions {
 
   /** Returns the element for a paragraph that starts with a signal word, or "". */
   static String findSignalType(String text) {
-    for (Pattern pattern : List.of(SIGNAL_WORD, UPPER_CASE_SIGNAL_WORD)) {
-      Matcher word = pattern.matcher(text);
-      if (word.lookingAt()) {
-        return getType(word);
-      }
-    }
-    return "";
+    return getType(SignalWords.findSignalWord(text));
   }
 
-  private static String getType(Matcher word) {
-    return word.group(1).toLowerCase(Locale.ROOT).replace("notice", "note");
+  private static String getType(String word) {
+    return word.toLowerCase(Locale.ROOT).replace("notice", "note");
   }
 
   /**
@@ -85,6 +72,6 @@ final class Admonitions {
 
   private static boolean isBare(XmlNode admonition) {
     return admonition.getChildren().size() == 1
-        && SIGNAL_WORD.matcher(Block.collectText(admonition)).matches();
+        && SignalWords.isBareWord(Block.collectText(admonition));
   }
 }
