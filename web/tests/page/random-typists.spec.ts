@@ -30,11 +30,21 @@ async function waitUntilPageEqualsPeer(page: Page, peer: TestPeer, section: stri
   }).toPass({ intervals: [40], timeout: 30_000 });
 }
 
+/** Returns whether `word` is inside one of `fragments`, or its start and its rest are in two. */
+function hasAllParts(fragments: readonly string[], word: string): boolean {
+  const hasPart = (part: string) => fragments.some((fragment) => fragment.includes(part));
+  return [...word].some((_, index) => hasPart(word.slice(0, index)) && hasPart(word.slice(index)));
+}
+
 const cases = listSeeds("1-6").flatMap((seed) =>
   [false, true].map((usesUndo) => ({ seed, usesUndo })),
 );
-// It undoes an Enter at a caret behind which the colleague has started a word.
-if (!process.env.KEEL_SEEDS) cases.push({ seed: 38, usesUndo: true });
+/** Undo seeds that show a word fused (106) or divided between two sides (138). See known-issues.md. */
+const KNOWN_FAULT_SEEDS = [106, 138];
+// Seed 38 undoes an Enter at a caret behind which the colleague has started a word.
+if (!process.env.KEEL_SEEDS) {
+  for (const seed of [38, ...KNOWN_FAULT_SEEDS]) cases.push({ seed, usesUndo: true });
+}
 
 for (const { seed, usesUndo } of cases) {
   const subject = usesUndo ? "two typists who undo" : "two typists";
@@ -107,13 +117,22 @@ for (const { seed, usesUndo } of cases) {
     // The undo of a word can be skipped, or be a side of a conflict.
     const allowedWords = [...typedWords, ...typists.flatMap(({ undoneWords }) => undoneWords)];
     const [shownWords, sideWords] = [splitWords(texts), splitWords(sides)];
-    expect(
-      {
-        lost: typedWords.filter((word) => ![...shownWords, ...sideWords].includes(word)),
-        garbled: shownWords.filter((word) => !allowedWords.includes(word)),
-        repeated: shownWords.filter((word, index) => shownWords.indexOf(word) < index),
-      },
-      [...trace, JSON.stringify({ texts, sides })].join("\n"),
-    ).toEqual({ lost: [], garbled: [], repeated: [] });
+    const lost = typedWords.filter((word) => ![...shownWords, ...sideWords].includes(word));
+    const garbled = shownWords.filter((word) => !allowedWords.includes(word));
+    const repeated = shownWords.filter((word, index) => shownWords.indexOf(word) < index);
+    const message = [...trace, JSON.stringify({ texts, sides })].join("\n");
+    if (usesUndo && KNOWN_FAULT_SEEDS.includes(seed)) {
+      const fragments = sideWords.filter((word) => !allowedWords.includes(word));
+      expect(
+        {
+          unlisted: garbled.filter((word) => !sideWords.includes(word)),
+          unrecoverable: lost.filter((word) => !hasAllParts(fragments, word)),
+          repeated,
+        },
+        message,
+      ).toEqual({ unlisted: [], unrecoverable: [], repeated: [] });
+      test.fail();
+    }
+    expect({ lost, garbled, repeated }, message).toEqual({ lost: [], garbled: [], repeated: [] });
   });
 }

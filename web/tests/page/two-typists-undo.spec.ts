@@ -19,6 +19,22 @@ test("an undone Enter leaves the caret outside a colleague's number", async ({ o
   expect(await bo.readSectionText()).toBe("Tighten to 1250 Use 48 Nm.");
 });
 
+for (const text of ["48", " 48"]) {
+  test(`"${text}" after an undone Enter does not extend a number that was appended since`, async ({
+    openTypists,
+  }) => {
+    const [ann, bo] = await openTypists("Tighten to ");
+    for (const typist of [ann, bo]) await typist.selectText("Tighten to |");
+    await bo.typeText("\n");
+    await ann.typeText("1250 Nm");
+
+    await bo.undoStep();
+    await bo.typeText(text);
+
+    expect(await bo.readSectionText()).toBe(`Tighten to ${text} 1250 Nm`);
+  });
+}
+
 for (const start of ["Set to", "Set valve 2 to"]) {
   test(`a number after "${start}" is undone while a colleague types in its sentence`, async ({
     openTypists,

@@ -69,6 +69,8 @@ export class Draft {
   /** Others' edits have made the selection cover other blocks than those that the user chose. */
   isSelectionAltered = false;
   junctions: Junctions = {};
+  /** Set by input that ends with a space, after which the next word would still cross a junction. */
+  keepsJunction = false;
   /** Set by a command that changed nothing, because its deletion may need a confirmation. */
   unconfirmedDeletion: Deletion | undefined;
   confirmedDeletion: DeletionSize | undefined;

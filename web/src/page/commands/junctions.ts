@@ -56,6 +56,11 @@ export function renewEnds(
   };
 }
 
+/** Records in the caret `selection` that the text behind it, if any, is a colleague's addition. */
+export function markJunction({ anchor, head }: AnchoredSelection): void {
+  if (head.right.length > 0) anchor.precedesJunction = head.precedesJunction = true;
+}
+
 /** Whether `anchor` was at the start of a text that is now at `position`, behind another. */
 function followsJunction(anchor: Anchor, position: Position): boolean {
   return anchor.field === "text" && anchor.left.length === 0 && position.offset > 0;
@@ -97,6 +102,8 @@ export function separateFromJunctions(draft: Draft, text: string): void {
   draft.run = undefined;
   if (junctions.isAtEnd && formsWord(text, draft.getText(to).slice(to.offset))) {
     insertSpace(draft, to);
+  } else if (junctions.isAtEnd && /\s$/.test(text)) {
+    draft.keepsJunction = /\S/.test(draft.getText(to).charAt(to.offset));
   }
   if (junctions.isAtStart && formsWord(draft.getText(from).slice(0, from.offset), text)) {
     draft.from = insertSpace(draft, from);

@@ -18,6 +18,7 @@ import {
 } from "../commands/format-commands";
 import {
   findJunctions,
+  markJunction,
   renewEnds,
   separateComposition,
   separateFromJunctions,
@@ -260,11 +261,13 @@ export class Editor {
         : (revealedKey ?? findCaretPosition(run, this.session, head));
       for (const end of [anchor, head]) Object.assign(end, caret);
     }
+    const wasAtEnd = isRestored && isTextCaret && this.selection!.head.right.length === 0;
     // The user's own key before the caret is not a junction.
     this.selection =
       isRestored || revealedKey
         ? { anchor: createAnchor(model, anchor), head: createAnchor(model, head) }
         : renewEnds(this.session, this.selection!, anchor, head);
+    if (wasAtEnd) markJunction(this.selection);
     this.caretRun = run && {
       selection: this.selection,
       run: renewRun(run, this.session, this.selection.head),
@@ -575,6 +578,7 @@ export class Editor {
     if (draft.caret) {
       this.setCaret(draft.from);
       if (!draft.isCollapsed) this.extendSelection(draft.caret);
+      if (draft.keepsJunction) markJunction(this.selection!);
       if (this.caretRun) this.caretRun.run = draft.findContinuedRun() ?? this.caretRun.run;
     }
     this.editedValue = draft.editedValue;
