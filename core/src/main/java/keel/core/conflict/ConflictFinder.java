@@ -158,8 +158,9 @@ public final class ConflictFinder {
         || node.hasKind(EntryKind.TEXT_SIDE)
         || node.hasKind(EntryKind.REPETITION)
         || ChoiceConflicts.hasDisagreement(node)
-        || !SeparatedInserts.listUnseenKeeps(node).isEmpty()
-        || SeparatedInserts.mayHaveUndoneMove(node)
+        || (node.state.isVisible()
+            && (!SeparatedInserts.listUnseenKeeps(node).isEmpty()
+                || SeparatedInserts.mayHaveUndoneMove(node)))
         || TableConflicts.mayHaveConflict(node)
         || UndoneMoves.findOverriddenDestination(node) != null
         || (node.state.isVisible() && node.hasDeleteMarker())) {

@@ -1,7 +1,9 @@
 package keel.peer.api.events;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoop;
+import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -21,8 +23,8 @@ import keel.storage.ReplicaListener;
  * {@code GET /events}: one server-sent event for each edit. Owned by the event loop.
  *
  * <p>Invariant: a subscriber that misses an event gets a reset before any later event. The only
- * buffer is the connection's own, and nothing is added to it above its high-water mark. The
- * document computes executed forms only while somebody subscribes.
+ * buffers are the connection's and one open chunk, and nothing is added above the high-water mark.
+ * The document computes executed forms only while somebody subscribes.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the connection.
 public final class EventStream implements Handler, ReplicaListener, ChangeListener {
@@ -33,6 +35,7 @@ public final class EventStream implements Handler, ReplicaListener, ChangeListen
   private static final int SUSPENSION_MILLIS = 250;
 
   private static final int MAX_INTERVAL_MILLIS = 1000;
+  private static final int CHUNK_BYTES = 16 << 10;
   private static final byte[] PREFIX = "data: ".getBytes(StandardCharsets.US_ASCII);
   private static final byte[] SUFFIX = "\n\n".getBytes(StandardCharsets.US_ASCII);
   private static final byte[] RESET = "{\"reset\":true}".getBytes(StandardCharsets.US_ASCII);
@@ -40,6 +43,7 @@ public final class EventStream implements Handler, ReplicaListener, ChangeListen
   private final class Subscriber {
     final Exchange exchange;
     final long intervalNanos;
+    final ByteArrayOutputStream chunk = new ByteArrayOutputStream();
     boolean needsReset;
     boolean isFlushScheduled;
     long nextFlushNanos = System.nanoTime();
@@ -66,13 +70,14 @@ public final class EventStream implements Handler, ReplicaListener, ChangeListen
       isFlushScheduled = false;
       nextFlushNanos = System.nanoTime() + intervalNanos;
       sendPendingReset();
+      writeChunk();
       exchange.flushStream();
     }
 
     void sendEvent(byte[] json) {
       sendPendingReset();
       if (exchange.isWritable() && !needsReset) {
-        exchange.writeChunk(Unpooled.wrappedBuffer(PREFIX, json, SUFFIX));
+        appendEvent(json);
       } else {
         needsReset = true;
       }
@@ -82,7 +87,30 @@ public final class EventStream implements Handler, ReplicaListener, ChangeListen
     void sendPendingReset() {
       if (needsReset && exchange.isWritable()) {
         needsReset = false;
-        exchange.writeChunk(Unpooled.wrappedBuffer(PREFIX, RESET, SUFFIX));
+        appendEvent(RESET);
+      }
+    }
+
+    /** Events share a chunk, as passing one to the connection costs more than encoding it. */
+    private void appendEvent(byte[] json) {
+      if (json.length >= CHUNK_BYTES) {
+        writeChunk();
+        exchange.writeChunk(Unpooled.wrappedBuffer(PREFIX, json, SUFFIX));
+        return;
+      }
+      chunk.writeBytes(PREFIX);
+      chunk.writeBytes(json);
+      chunk.writeBytes(SUFFIX);
+      if (chunk.size() >= CHUNK_BYTES) {
+        writeChunk();
+      }
+    }
+
+    private void writeChunk() {
+      if (chunk.size() > 0) {
+        ByteBuf bytes = Unpooled.wrappedBuffer(chunk.toByteArray());
+        chunk.reset();
+        exchange.writeChunk(bytes);
       }
     }
   }
