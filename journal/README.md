@@ -120,6 +120,7 @@ the [docs](../README.md) describe the present product. Notes on single faults ar
 
 - [The baseline](baseline.md)
 - [How the end-to-end benchmark measures](benchmark-method.md)
+- [Measuring sites](sites-measurement.md)
 - [A black-box history checker](checker-design.md)
 - [Measurements of the first release](first-release-measurements.md)
 - [Performance of the first release](first-release-performance.md)
