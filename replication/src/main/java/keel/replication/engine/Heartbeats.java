@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 final class Heartbeats {
-  /** A far link becomes idle this long after the last edit, transfer or change of route. */
+  /** A far link becomes idle this long after the last edit, transfer or change of root. */
   private static final long ACTIVE_MILLIS = 15_000;
 
   /** The part of a heartbeat that does not wait for the next periodic one. */
@@ -65,7 +65,7 @@ final class Heartbeats {
   private final Map<Connection, Long> sentMillis = new HashMap<>();
   private long idCount;
   private long storedPartCount;
-  private List<Long> path = List.of();
+  private long rootId;
 
   /** The latest time at which one of the three fields above changed. */
   private long changeMillis;
@@ -111,10 +111,10 @@ final class Heartbeats {
   private void recordChanges() {
     if (idCount != context.version.getIdCount()
         || storedPartCount != history.getStoredPartCount()
-        || !path.equals(tree.getPath())) {
+        || rootId != tree.getRootId()) {
       idCount = context.version.getIdCount();
       storedPartCount = history.getStoredPartCount();
-      path = tree.getPath();
+      rootId = tree.getRootId();
       changeMillis = context.getMillis();
     }
   }

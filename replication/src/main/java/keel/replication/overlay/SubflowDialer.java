@@ -18,7 +18,11 @@ public final class SubflowDialer {
   /** See journal/zones.md for the rates with other counts. */
   private static final int SUBFLOW_COUNT = Integer.getInteger("keel.replication.subflows", 8);
 
-  private static final long MIN_TRANSFER_MILLIS = 500;
+  private static final long MIN_TRANSFER_MILLIS = 300;
+
+  /** About the bytes of the handshakes. */
+  private static final int MIN_TRANSFER_BYTES = 48 << 10;
+
   private static final long REDIAL_MILLIS = 15_000;
 
   private final Context context;
@@ -38,7 +42,7 @@ public final class SubflowDialer {
       if (primary.dialed != null
           && primary.distance.isLong()
           && !primary.isSuspect()
-          && primary.getTransferMillis() >= MIN_TRANSFER_MILLIS
+          && primary.hasTransferred(MIN_TRANSFER_MILLIS, MIN_TRANSFER_BYTES)
           && now >= primary.subflowDialMillis + REDIAL_MILLIS) {
         primary.subflowDialMillis = now;
         for (int count = primary.subflows.getCount(); count < SUBFLOW_COUNT; count++) {

@@ -8,16 +8,19 @@ import keel.core.ByteWriter;
  * less, or <i>narrow</i>, if it carries less than 8 Mbit/s in one direction. Heartbeats carry what
  * each end has measured, so both agree.
  *
- * <p>The rate follows from packet pairs: the time between the arrivals of a short message and of a
- * padded one that was sent with it.
+ * <p>The rate follows from packet trains: the time between the first and the last read of two
+ * messages that were written at once, the second of them padded.
  */
 public final class DistanceMeter {
   public static final long LONG_MILLIS = 30;
 
-  private static final int PADDING_BYTES = 4000;
+  private static final int PADDING_BYTES = 4200;
 
-  /** The time of the padding at 8 Mbit/s. */
-  private static final long NARROW_NANOS = 4_000_000;
+  /** The time of the two packets after the first, at 8 Mbit/s. */
+  private static final long NARROW_NANOS = 3_000_000;
+
+  /** The probes of a link wait this long, so that they do not delay a catch-up. */
+  private static final long PROBE_DELAY_MILLIS = 3000;
 
   /** A busy receiver shortens or lengthens single samples, so a majority must reach these. */
   private static final int NARROW_MAJORITY = 3;
@@ -36,7 +39,14 @@ public final class DistanceMeter {
   private boolean isRemoteNarrow;
   private boolean isRemoteMeasured;
   private boolean isProbing;
+  private boolean isPresumedNarrow;
   private long firstNanos;
+  private long readNanos;
+
+  /** The time of the first read after the latest complete frame. */
+  private long frameStartNanos;
+
+  private boolean isFrameComplete = true;
 
   /** The number of narrow samples minus that of wide ones. */
   private int balance;
@@ -56,12 +66,37 @@ public final class DistanceMeter {
   }
 
   public boolean isNarrow() {
-    return balance >= NARROW_MAJORITY || isRemoteNarrow;
+    return isInboundNarrow() || isRemoteNarrow;
   }
 
-  /** Returns whether the rates of both directions are known. */
-  public boolean isMeasured() {
-    return isInboundMeasured() && isRemoteMeasured;
+  private boolean isInboundNarrow() {
+    return balance >= NARROW_MAJORITY || (isPresumedNarrow && !isInboundMeasured());
+  }
+
+  /** Makes the link narrow until it is measured, which then starts without a delay. */
+  public void presumeNarrow() {
+    isPresumedNarrow = true;
+  }
+
+  /** Takes the result of an earlier link to the same member. */
+  public void markNarrow() {
+    balance = NARROW_MAJORITY;
+    isPresumedNarrow = false;
+  }
+
+  /** Returns whether probes, not a presumption, have shown the link to be narrow. */
+  public boolean isMeasuredNarrow() {
+    return balance >= NARROW_MAJORITY || (isRemoteNarrow && isRemoteMeasured);
+  }
+
+  void recordRead() {
+    readNanos = context.scheduler.getNanoTime();
+    frameStartNanos = isFrameComplete ? readNanos : frameStartNanos;
+    isFrameComplete = false;
+  }
+
+  void recordFrame() {
+    isFrameComplete = true;
   }
 
   private boolean isInboundMeasured() {
@@ -70,7 +105,7 @@ public final class DistanceMeter {
 
   /** Returns the three flags that a heartbeat carries. */
   public int encodeFlags() {
-    return (isLong ? 1 : 0) | (balance >= NARROW_MAJORITY ? 2 : 0) | (isInboundMeasured() ? 4 : 0);
+    return (isLong ? 1 : 0) | (isInboundNarrow() ? 2 : 0) | (isInboundMeasured() ? 4 : 0);
   }
 
   public void readFlags(ByteReader reader) {
@@ -80,9 +115,13 @@ public final class DistanceMeter {
     isRemoteMeasured = (flags & 4) != 0;
   }
 
-  /** Requests a packet pair, unless one is under way or the inbound rate is known. */
-  public void requestProbe() {
-    if (!isProbing && !isInboundMeasured()) {
+  /** Requests a packet train, unless one is under way, or the inbound rate does not matter. */
+  public void requestProbeIfDue() {
+    boolean isDue =
+        isPresumedNarrow
+            || !context.replica.hasManual()
+            || connection.getAgeMillis() >= PROBE_DELAY_MILLIS;
+    if (isDue && !isLong && !isProbing && !isInboundMeasured() && !isMeasuredNarrow()) {
       isProbing = true;
       connection.sendNow(MessageType.PROBE.encodeMessage(Probe.REQUEST.ordinal()));
     }
@@ -91,17 +130,18 @@ public final class DistanceMeter {
   public void onProbe(ByteReader message) {
     switch (Probe.values()[message.readInt(Probe.values().length - 1)]) {
       case REQUEST -> {
-        connection.sendNow(MessageType.PROBE.encodeMessage(Probe.FIRST.ordinal()));
+        connection.send(MessageType.PROBE.encodeMessage(Probe.FIRST.ordinal()));
         ByteWriter writer = MessageType.PROBE.startMessage(1 + PADDING_BYTES);
         writer.writeByte(Probe.SECOND.ordinal());
         writer.writeBytes(new byte[PADDING_BYTES]);
         connection.sendNow(writer.toByteArray());
       }
-      case FIRST -> firstNanos = context.scheduler.getNanoTime();
+      case FIRST -> firstNanos = frameStartNanos;
       case SECOND -> {
         if (isProbing) {
           isProbing = false;
-          balance += context.scheduler.getNanoTime() - firstNanos > NARROW_NANOS ? 1 : -1;
+          balance += readNanos - firstNanos > NARROW_NANOS ? 1 : -1;
+          requestProbeIfDue();
         }
       }
     }

@@ -67,7 +67,7 @@ public enum MessageType {
   BLOB_SUMMARY,
   /** The milliseconds for which no peer is to download blobs in the background. */
   PAUSE,
-  /** 0 to request a packet pair; 1 for its first message; 2 and padding for its second. */
+  /** 0 to request a packet train; 1 for its first message; 2 and padding for its second. */
   PROBE,
   /**
    * In place of a hello, from the dialer and then in reply: the sender's instance id, and the

@@ -165,6 +165,9 @@ public final class SimulatedNetwork {
         || server.isInboundBlocked
         || !isDelivered(client, server)
         || !isDelivered(server, client)) {
+      if (server != null && server.zone != client.zone && server.side == client.side) {
+        reservePath(client, server, 0);
+      }
       client.schedule(near::reportClosed, timeoutMillis);
     } else if (server.isStopped()) {
       schedule(2 * drawDelay(), () -> client.execute(near::reportClosed));

@@ -1,7 +1,11 @@
 package keel.simulator.replication;
 
 import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import keel.core.Edit;
 import keel.replication.AddressStore;
@@ -17,12 +21,21 @@ import keel.simulator.network.SimulatedProcess;
 
 /** A simulated process with a real replicator and a {@link FakeReplica}. */
 final class SimulatedPeer extends SimulatedProcess implements AddressStore, ReplicationListener {
+  private static final Set<MessageType> CONTROL_TYPES =
+      EnumSet.of(MessageType.HELLO, MessageType.HEARTBEAT, MessageType.GOODBYE);
+
   final FakeReplica replica;
   final Replicator replicator;
   int connectCount;
   final List<String> warnings = new ArrayList<>();
   final List<String> divergences = new ArrayList<>();
   final List<byte[]> ephemeralPayloads = new ArrayList<>();
+
+  /** The bytes that have come from other sites. */
+  final Map<MessageType, Long> crossingBytes = new EnumMap<>(MessageType.class);
+
+  /** Whether the process sends nothing but what keeps its links alive. */
+  boolean sendsOnlyHeartbeats;
 
   byte[] storedState;
 
@@ -87,6 +100,16 @@ final class SimulatedPeer extends SimulatedProcess implements AddressStore, Repl
 
   @Override
   protected void receiveFrame(Link link, byte[] frame) {
+    MessageType type = MessageType.parse(frame[0]);
+    SimulatedProcess sender = ((SimulatedLink) link).getRemoteEnd().owner;
+    if (sender.zone != zone) {
+      crossingBytes.merge(type, (long) frame.length, Long::sum);
+    }
+    if (sender instanceof SimulatedPeer peer
+        && peer.sendsOnlyHeartbeats
+        && !CONTROL_TYPES.contains(type)) {
+      return;
+    }
     if (dropsRequests && frame[0] == MessageType.REQUEST.ordinal()) {
       return;
     }
