@@ -25,7 +25,8 @@ import keel.storage.StorageEnvironment;
  */
 final class PeerThreads implements Scheduler {
   /** Also on two cores, a merge must not queue behind a checkpoint and an upload. */
-  private static final int STORAGE_WORKER_COUNT = 4;
+  private static final int STORAGE_WORKER_COUNT =
+      Math.clamp(Runtime.getRuntime().availableProcessors(), 4, 8);
 
   private static final int BLOB_WORKER_COUNT = 4;
   private static final int REQUEST_WORKER_COUNT = 4;

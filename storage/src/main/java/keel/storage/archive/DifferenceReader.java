@@ -76,11 +76,20 @@ public final class DifferenceReader {
 
   /** Returns the next step, or null at the end. */
   public @Nullable Difference readNext() throws IOException {
+    Supplier<Difference> step = planNext();
+    return step == null ? null : step.get();
+  }
+
+  /**
+   * As {@link #readNext}, but leaves the composing to the result. Any thread may call that once,
+   * while this reader goes on.
+   */
+  public @Nullable Supplier<Difference> planNext() throws IOException {
     if (state != null) {
       Difference.Composition whole = CompositionCodec.compress(state.get());
       state = null;
       edits.skipEdits(SiteRanges.of(whole.range()));
-      return whole;
+      return () -> whole;
     }
     Batch batch = new Batch();
     while (!batch.isFull) {
@@ -193,13 +202,8 @@ public final class DifferenceReader {
    * Consecutive edits and small compositions, or one large one of either, which become one step.
    */
   private final class Batch {
-    private final List<Edit> uncomposed = new ArrayList<>();
-    private final Composer composer = new Composer();
+    private final List<Difference> parts = new ArrayList<>();
     private final SiteRanges ranges = new SiteRanges();
-
-    /** The first part, which is sent as it is unless another follows. */
-    private Difference.@Nullable Composition soleComposition;
-
     private long byteCount;
     boolean isFull;
 
@@ -210,7 +214,10 @@ public final class DifferenceReader {
           : !ranges.isContinuedAt(edit.site(), edit.firstCounter() - 1)) {
         return false;
       }
-      uncomposed.add(edit);
+      if (parts.isEmpty() || parts.getLast() instanceof Difference.Composition) {
+        parts.add(new Difference.Edits(new ArrayList<>()));
+      }
+      ((Difference.Edits) parts.getLast()).edits().add(edit);
       ranges.addEdit(edit);
       byteCount += edit.bytes().length;
       isFull = isSentAlone || byteCount >= getMaxBatchBytes();
@@ -225,44 +232,43 @@ public final class DifferenceReader {
               // Combining one that the receiver mostly holds would widen it at every hop.
               requested.countOverlap(added.encode()) < MIN_MISSING_SHARE * added.countCounters()
               || composition.bytes().length >= MIN_SEPARATE_BYTES;
-      if (ranges.isEmpty()) {
-        soleComposition = composition;
-      } else if (isSentAlone || !ranges.isContinuedBy(added)) {
+      if (!ranges.isEmpty() && (isSentAlone || !ranges.isContinuedBy(added))) {
         return false;
-      } else {
-        composeParts();
-        composer.addComposition(CompositionCodec.decompress(composition.bytes()));
       }
+      parts.add(composition);
       ranges.addEncoded(added.encode());
       byteCount += (long) EDIT_BYTES_PER_COMPOSED_BYTE * composition.bytes().length;
       isFull = isSentAlone || byteCount >= getMaxBatchBytes();
       return true;
     }
 
-    @Nullable Difference finish() {
-      if (composer.getEditCount() == 0 && uncomposed.isEmpty()) {
-        hasSentComposition = true;
-        return soleComposition;
+    @Nullable Supplier<Difference> finish() {
+      if (parts.isEmpty()) {
+        return null;
       }
-      if (composer.getEditCount() == 0
-          && soleComposition == null
+      if (parts.size() == 1
+          && parts.getFirst() instanceof Difference.Edits(List<Edit> run)
           && ((hasSentComposition || isFull)
-              ? uncomposed.size() < policy.minEditCount()
-              : !policy.isBacklog(uncomposed))) {
-        return new Difference.Edits(uncomposed);
+              ? run.size() < policy.minEditCount()
+              : !policy.isBacklog(run))) {
+        return parts::getFirst;
       }
       hasSentComposition = true;
-      composeParts();
-      return CompositionCodec.compress(composer.encode());
+      return parts.size() == 1 && parts.getFirst() instanceof Difference.Composition
+          ? parts::getFirst
+          : this::composeParts;
     }
 
-    private void composeParts() {
-      if (soleComposition != null) {
-        composer.addComposition(CompositionCodec.decompress(soleComposition.bytes()));
-        soleComposition = null;
+    private Difference composeParts() {
+      Composer composer = new Composer();
+      for (Difference part : parts) {
+        switch (part) {
+          case Difference.Edits(List<Edit> run) -> run.forEach(composer::addEdit);
+          case Difference.Composition composition ->
+              composer.addComposition(CompositionCodec.decompress(composition.bytes()));
+        }
       }
-      uncomposed.forEach(composer::addEdit);
-      uncomposed.clear();
+      return CompositionCodec.compress(composer.encode());
     }
   }
 }

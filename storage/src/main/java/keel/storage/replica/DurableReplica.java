@@ -244,11 +244,11 @@ public final class DurableReplica implements Replica {
       return null;
     }
     DifferenceReader reader = checkpointer.openDifference(requested);
+    if (mayCompose) {
+      return new ComposingCursor(reader, environment);
+    }
     return () ->
-        Tasks.callOnWorker(
-                environment,
-                () ->
-                    Optional.ofNullable(mayCompose ? reader.readNext() : reader.readNextAsStored()))
+        Tasks.callOnWorker(environment, () -> Optional.ofNullable(reader.readNextAsStored()))
             .<@Nullable Difference>thenApply(next -> next.orElse(null));
   }
 
