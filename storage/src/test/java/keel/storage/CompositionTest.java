@@ -120,6 +120,27 @@ class CompositionTest {
   }
 
   @Test
+  void consecutiveCompositionsAreSentInOrderAndMergedAndReplayedTogether() {
+    Replica laptop = joinWithHistory(origin, laptopDisk);
+    saveInserts(runtime, origin, 600);
+    List<byte[]> compositions =
+        readDifference(origin, laptop.getSendableVersion()).stream()
+            .filter(Difference.Composition.class::isInstance)
+            .map(step -> ((Difference.Composition) step).bytes())
+            .toList();
+    assertThat(compositions).hasSizeGreaterThan(5);
+
+    mergeTogether(laptop, compositions).forEach(runtime::await);
+    saveInserts(runtime, laptop, 1);
+
+    assertThat(laptop.listHistoryGaps()).hasSameSizeAs(compositions);
+    assertSameState(Fixtures.open(runtime, laptopDisk.copyAfterKill()), laptop);
+    catchUp(origin, laptop);
+    catchUp(laptop, origin);
+    assertSameState(laptop, origin);
+  }
+
+  @Test
   void refusedCompositionDoesNotFailThoseBeforeItInItsFork() {
     Replica laptop = joinWithHistory(origin, laptopDisk);
     List<byte[]> compositions = createOverlappingCompositions();

@@ -14,15 +14,12 @@ import keel.core.composition.NodeDelta;
  *
  * <p>Existing nodes are in ascending order, which for imported ones is the document's. A created
  * node follows its parent, so a block reads few records. A block must not end while a node is
- * <i>required</i>: a created node that a step has named, or the family of a created member, which
- * holds that member's boundary. Nodes are numbered from 0 by <i>slots</i>. Used by one thread at a
- * time.
+ * <i>required</i>: a created node that an earlier step {@linkplain NodeDelta#forEachRequiredNode
+ * needs}, or the family of a created member, which holds that member's boundary. Nodes are numbered
+ * from 0 by <i>slots</i>. Used by one thread at a time.
  */
 final class BlockOrder {
   static final int NO_SLOT = -1;
-
-  /** With this many bits for each created node, about 1 in 20 other ids passes the filter. */
-  private static final int FILTER_BITS_PER_NODE = 16;
 
   private final Long2IntOpenHashMap slots;
   private final LongArrayList nodes;
@@ -36,9 +33,6 @@ final class BlockOrder {
   // By slot, the created children as a linked list, the last added first.
   private int[] lastChildren = {};
   private int[] previousSiblings = {};
-
-  /** Has a bit for the hash of each created node. Most named ids need no lookup in the map. */
-  private long[] creationFilter = {};
 
   private final BitSet takenSlots = new BitSet();
   private int remainingCount;
@@ -76,15 +70,10 @@ final class BlockOrder {
     lastChildren = new int[nodes.size()];
     Arrays.fill(lastChildren, NO_SLOT);
     previousSiblings = new int[nodeCount];
-    creationFilter =
-        new long
-            [2 * Integer.highestOneBit(1 + creations.size() * FILTER_BITS_PER_NODE / Long.SIZE)];
     for (int index = 0; index < creations.size(); index++) {
       int slot = creations.getInt(index);
       previousSiblings[slot] = lastChildren[parentSlots[index]];
       lastChildren[parentSlots[index]] = slot;
-      int hash = hashId(nodes.getLong(slot));
-      creationFilter[getFilterIndex(hash)] |= 1L << hash;
     }
     long[] existingNodes = new long[nodes.size() - creations.size()];
     for (int index = 0, slot = -1; index < existingNodes.length; index++) {
@@ -120,29 +109,18 @@ final class BlockOrder {
       requireFamily(delta, delta.creation.childFamily());
       requireFamily(delta, delta.creation.textFamily());
     }
-  }
-
-  /** Reports an id that a step of the latest node names. It need not be that of a node. */
-  void onIdNamed(long id) {
-    int hash = hashId(id);
-    if ((creationFilter[getFilterIndex(hash)] >>> hash & 1) != 0) {
-      int slot = slots.get(id);
-      if (slot != NO_SLOT && createdSlots.get(slot)) {
-        requireSlot(slot);
-      }
-    }
+    delta.forEachRequiredNode(this::requireIfCreated);
   }
 
   boolean canEndBlock() {
     return requiredSlots.isEmpty();
   }
 
-  private static int hashId(long id) {
-    return (int) (id * 0x9e3779b97f4a7c15L >>> Integer.SIZE);
-  }
-
-  private int getFilterIndex(int hash) {
-    return (hash / Long.SIZE) & (creationFilter.length - 1);
+  private void requireIfCreated(long node) {
+    int slot = slots.get(node);
+    if (slot != NO_SLOT && createdSlots.get(slot)) {
+      requireSlot(slot);
+    }
   }
 
   private void requireFamily(NodeDelta member, long family) {

@@ -1,6 +1,7 @@
 package keel.core.codec;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongIterator;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -90,7 +91,7 @@ public final class CombiningDecoder implements BlockDecoder {
     private final int[] previousDeltas;
 
     private final BlockOrder order;
-    private final DeltaReader reader;
+    private final DeltaReader reader = new DeltaReader();
 
     /** The number of nodes and steps in a block, as the senders have chosen it. */
     private long blockSize;
@@ -108,10 +109,10 @@ public final class CombiningDecoder implements BlockDecoder {
         addDeltas(buffers[position], firstDeltas[position]);
       }
       order.sortNodes();
-      reader = new DeltaReader(order);
     }
 
     private void addDeltas(DeltaBuffer buffer, int firstDelta) {
+      LongIterator parents = buffer.parents.iterator();
       for (int offset = 0; offset < buffer.nodes.size(); offset++) {
         long node = buffer.nodes.getLong(offset);
         int slot = order.addNode(node);
@@ -124,8 +125,8 @@ public final class CombiningDecoder implements BlockDecoder {
               "composition names node " + sites.unpack(node) + " twice");
         }
         previousDeltas[firstDelta + offset] = previous;
-        if (buffer.parents.getLong(offset) != DeltaBuffer.NOT_CREATED) {
-          order.addCreation(slot, buffer.parents.getLong(offset));
+        if (buffer.creations.get(offset)) {
+          order.addCreation(slot, parents.nextLong());
         }
       }
     }

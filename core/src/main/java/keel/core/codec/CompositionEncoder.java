@@ -30,7 +30,6 @@ public final class CompositionEncoder extends EntryEncoder {
   private final List<CounterRange> ranges = new ArrayList<>();
 
   private final SymbolTable symbols = new SymbolTable();
-  private @Nullable BlockOrder order;
   private int blockCount;
   private int openBlockSize;
   private long previousNumber;
@@ -52,7 +51,6 @@ public final class CompositionEncoder extends EntryEncoder {
       }
     }
     nodes.sortNodes();
-    order = nodes;
     while (nodes.hasNext()) {
       NodeDelta delta = deltas.get(nodes.takeNext());
       nodes.onNodeTaken(delta);
@@ -187,9 +185,6 @@ public final class CompositionEncoder extends EntryEncoder {
   @Override
   void writeId(long id) {
     writeId(id, Field.ID_BASE, Field.ID_DISTANCE);
-    if (order != null && id != PackedIds.NONE) {
-      order.onIdNamed(id);
-    }
   }
 
   private void writeId(long id, Field baseField, Field distanceField) {

@@ -3,6 +3,7 @@ package keel.core.codec;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import keel.core.ByteReader;
 import keel.core.ByteWriter;
@@ -29,15 +30,15 @@ final class DeltaBuffer extends EntryEncoder {
   static final int LONG_STRING = 1;
   static final int FIRST_CHARACTER = 2;
 
-  /** Stands for the parent of a node that the composition does not create. */
-  static final long NOT_CREATED = -1;
-
   private static final int SLAB_SHIFT = 16;
 
   /** By the index of a delta, its node. */
   final LongArrayList nodes = new LongArrayList();
 
-  /** By the index of a delta, the initial family of its node, or {@link #NOT_CREATED}. */
+  /** The indexes of the deltas that create their nodes. */
+  final BitSet creations = new BitSet();
+
+  /** The initial family of each created node, in order. */
   final LongArrayList parents = new LongArrayList();
 
   final SymbolTable symbols = new SymbolTable();
@@ -64,8 +65,11 @@ final class DeltaBuffer extends EntryEncoder {
       finishSlab();
     }
     NodeDelta.Creation creation = delta.creation;
+    if (creation != null) {
+      creations.set(nodes.size());
+      parents.add(creation.initial().family());
+    }
     nodes.add(delta.node);
-    parents.add(creation == null ? NOT_CREATED : creation.initial().family());
     addresses.add(Math.multiplyExact(slabs.size(), 1 << SLAB_SHIFT) | output.size());
     size += 1 + delta.countSteps();
     previousId = delta.node;

@@ -8,15 +8,9 @@ import keel.core.state.PackedIds;
 
 /** Reads the steps in a {@link DeltaBuffer}, which are validated. Used by one thread at a time. */
 final class DeltaReader extends EntryDecoder {
-  private final BlockOrder order;
   private final ByteReader input = new ByteReader(new byte[0]);
   private DeltaBuffer buffer = new DeltaBuffer(0);
   private long previousId;
-
-  /** Reports each id that it reads to {@code order}. */
-  DeltaReader(BlockOrder order) {
-    this.order = order;
-  }
 
   /** Adds the steps of the delta with {@code index} in {@code source} to {@code delta}. */
   void addSteps(DeltaBuffer source, int index, NodeDelta delta) {
@@ -86,7 +80,6 @@ final class DeltaReader extends EntryDecoder {
             ? previousId + decodeZigzag(code >>> 1)
             : PackedIds.pack((int) (code >>> 1), (int) input.readVarint());
     previousId = id;
-    order.onIdNamed(id);
     return id;
   }
 

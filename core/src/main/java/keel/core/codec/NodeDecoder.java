@@ -84,7 +84,7 @@ public final class NodeDecoder extends ByteEntryDecoder {
   /** Fills {@code outline}. The text is decoded only for the runs, and only if it has any. */
   public void readOutline(
       long id, ByteReader record, NodeOutline outline, NodeOutline.Detail detail) {
-    open(id, record.getArray(), record.getPosition(), record.getEnd());
+    open(id, record);
     int flags = input.readByte();
     boolean readsRuns = detail == NodeOutline.Detail.CONTENT && (flags & NodeEncoder.HAS_RUNS) != 0;
     int textLength = 0;
@@ -144,7 +144,12 @@ public final class NodeDecoder extends ByteEntryDecoder {
   }
 
   public Node decode(long id, byte[] record) {
-    open(id, record, 0, record.length);
+    return decode(id, new ByteReader(record));
+  }
+
+  /** Reads the remaining bytes of {@code record}, and keeps no reference to them. */
+  public Node decode(long id, ByteReader record) {
+    open(id, record);
     int flags = input.readByte();
     String characters = input.readString();
     String type = readSymbol();
@@ -184,8 +189,8 @@ public final class NodeDecoder extends ByteEntryDecoder {
   }
 
   /** Returns the key of the placement in effect, and decodes no more than is needed for that. */
-  public int[] readPlacementKey(long id, byte[] record) {
-    open(id, record, 0, record.length);
+  public int[] readPlacementKey(long id, ByteReader record) {
+    open(id, record);
     int flags = input.readByte();
     input.advance(input.readCount());
     readSymbol();
@@ -245,8 +250,8 @@ public final class NodeDecoder extends ByteEntryDecoder {
     throw new MalformedDataException("node " + sites.unpack(id) + " has no valid placement");
   }
 
-  private void open(long id, byte[] bytes, int start, int end) {
-    reset(bytes, start, end, id);
+  private void open(long id, ByteReader record) {
+    reset(record.getArray(), record.getPosition(), record.getEnd(), id);
     latestId = id;
     otherId = PackedIds.NONE;
   }

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.LongConsumer;
 import keel.core.Edit;
 import keel.core.MalformedDataException;
 import keel.core.state.Entry;
@@ -29,9 +30,11 @@ public final class NodeDelta {
   private static final Comparator<Entry> BY_ID =
       (first, second) -> Long.compare(Entry.getId(first), Entry.getId(second));
 
+  private static final int MAX_INSERTION_SORT_COUNT = 48;
+
   public final long node;
   public @Nullable Creation creation;
-  public final List<Entry> insertedEntries = new ArrayList<>(0);
+  public final List<Entry> insertedEntries = new ArrayList<>();
   public final LongArrayList removedEntries = new LongArrayList(0);
   public List<CharacterRange> insertedText = new ArrayList<>(0);
   public List<CharacterRange> removedText = new ArrayList<>(0);
@@ -81,6 +84,31 @@ public final class NodeDelta {
         + removedEntries.size()
         + insertedText.size()
         + removedText.size();
+  }
+
+  /**
+   * Reports the other nodes that must exist when these steps are applied and the tree is resolved.
+   * Only conflicts and texts, which are derived later, read the nodes that other entries name.
+   */
+  public void forEachRequiredNode(LongConsumer consumer) {
+    if (creation != null) {
+      consumer.accept(creation.initial().family());
+      if (creation.childFamily() != node || creation.textFamily() != node) {
+        consumer.accept(creation.childFamily());
+        consumer.accept(creation.textFamily());
+      }
+    }
+    for (int index = 0; index < insertedEntries.size(); index++) {
+      Entry entry = insertedEntries.get(index);
+      if (entry instanceof Entry.Placement placement) {
+        consumer.accept(placement.family());
+      } else if (entry instanceof Entry.Boundary boundary) {
+        consumer.accept(boundary.member());
+      } else if (entry instanceof Entry.Join join) {
+        consumer.accept(join.member());
+        consumer.accept(join.family());
+      }
+    }
   }
 
   /** Adds the steps of other edits on the same node. */
@@ -170,11 +198,33 @@ public final class NodeDelta {
     return counters != null && counters.contains(PackedIds.getCounter(id));
   }
 
+  /** Returns their ids. A comparator would make two interface calls for each comparison. */
+  private long[] sortInsertedEntries() {
+    long[] ids = new long[insertedEntries.size()];
+    if (ids.length > MAX_INSERTION_SORT_COUNT) {
+      insertedEntries.sort(BY_ID);
+    }
+    for (int count = 0; count < ids.length; count++) {
+      Entry entry = insertedEntries.get(count);
+      long id = Entry.getId(entry);
+      int index = count;
+      for (; index > 0 && ids[index - 1] > id; index--) {
+        ids[index] = ids[index - 1];
+        insertedEntries.set(index, insertedEntries.get(index - 1));
+      }
+      ids[index] = id;
+      if (index < count) {
+        insertedEntries.set(index, entry);
+      }
+    }
+    return ids;
+  }
+
   private void normalizeEntries() {
     if (insertedEntries.size() + removedEntries.size() < 2) {
       return;
     }
-    insertedEntries.sort(BY_ID);
+    long[] ids = sortInsertedEntries();
     long[] removed = removedEntries.elements();
     LongArrays.quickSort(removed, 0, removedEntries.size());
     int insertedCount = 0;
@@ -183,7 +233,7 @@ public final class NodeDelta {
     long previousId = PackedIds.NONE;
     for (int index = 0; index <= insertedEntries.size(); index++) {
       Entry entry = index < insertedEntries.size() ? insertedEntries.get(index) : null;
-      long id = entry == null ? Long.MAX_VALUE : Entry.getId(entry);
+      long id = entry == null ? Long.MAX_VALUE : ids[index];
       if (id == previousId) {
         throw new MalformedDataException(
             "the entry with counter " + PackedIds.getCounter(id) + " is inserted twice");

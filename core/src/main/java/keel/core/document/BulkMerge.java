@@ -41,6 +41,16 @@ public final class BulkMerge {
     fork.nodes.evictAllNodes();
   }
 
+  /** Does all work on the document's thread. A failure changes nothing. */
+  public void mergeAndCommit() {
+    try {
+      mergeBlocks();
+      commit();
+    } finally {
+      abort();
+    }
+  }
+
   /** Shows the result, with the edits that the document has got meanwhile. It is atomic. */
   public void commit() {
     document.adoptFork(fork);

@@ -3,6 +3,7 @@ package keel.core.document;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import keel.core.ByteReader;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,6 +62,12 @@ final class ChangedRecords {
   byte @Nullable [] get(long id) {
     long address = findAddress(id);
     return address == RecordArena.NO_ADDRESS ? null : arena.getRecord(address);
+  }
+
+  /** As {@link #get}, without a copy. */
+  @Nullable ByteReader openRecord(long id) {
+    long address = findAddress(id);
+    return address == RecordArena.NO_ADDRESS ? null : arena.openRecord(address);
   }
 
   void put(long id, byte[] record) {

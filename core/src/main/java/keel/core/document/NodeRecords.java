@@ -85,24 +85,31 @@ final class NodeRecords implements NodeBacking {
 
   @Override
   public @Nullable Node loadNode(long id) {
-    byte[] record = findRecord(id);
+    ByteReader record = openRecord(id);
     if (record == null && header.isProvisional) {
       throw new ArchiveUnavailableException(
           "node " + header.sites.unpack(id) + " is on no peer that this one has met");
     }
-    return record == null ? null : decodeNode(id, record);
+    if (record == null) {
+      return null;
+    }
+    Node node = decoder.decode(id, record);
+    OverlayState state = states.get(id);
+    if (state != null) {
+      state.applyTo(node);
+    }
+    return node;
   }
 
   @Override
   public int @Nullable [] readPlacementKey(long id) {
-    byte[] record = findSavedRecord(id);
+    ByteReader record = openRecord(id);
     return record == null ? null : decoder.readPlacementKey(id, record);
   }
 
   @Override
   public boolean readOutline(long id, NodeOutline outline, NodeOutline.Detail detail) {
-    byte[] changed = changes.get(id);
-    ByteReader record = changed != null ? new ByteReader(changed) : cursor.openRecord(id);
+    ByteReader record = openRecord(id);
     if (record == null) {
       return false;
     }
@@ -158,14 +165,15 @@ final class NodeRecords implements NodeBacking {
   }
 
   byte @Nullable [] findRecord(long id) {
-    byte[] record = findSavedRecord(id);
+    byte[] changed = changes.get(id);
+    byte[] record = changed != null ? changed : store.readRecord(id);
     return record == null ? null : applyState(id, record);
   }
 
-  /** The state in the result may be outdated. */
-  private byte @Nullable [] findSavedRecord(long id) {
-    byte[] record = changes.get(id);
-    return record != null ? record : store.readRecord(id);
+  /** The result is valid until the next read, and the state in it may be outdated. */
+  private @Nullable ByteReader openRecord(long id) {
+    ByteReader changed = changes.openRecord(id);
+    return changed != null ? changed : cursor.openRecord(id);
   }
 
   private byte[] applyState(long id, byte[] record) {

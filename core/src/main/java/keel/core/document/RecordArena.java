@@ -1,6 +1,7 @@
 package keel.core.document;
 
 import java.util.Arrays;
+import keel.core.ByteReader;
 
 /**
  * Packs small records into append-only slabs, so that the garbage collector copies and scans no
@@ -57,6 +58,14 @@ final class RecordArena {
     return getLength(address) == 0
         ? slab
         : Arrays.copyOfRange(slab, offset, offset + getLength(address));
+  }
+
+  /** As {@link #getRecord}, without a copy. */
+  ByteReader openRecord(long address) {
+    byte[] slab = slabs[getSlabIndex(address)];
+    int offset = (int) address >>> Character.SIZE;
+    return new ByteReader(
+        slab, offset, getLength(address) == 0 ? slab.length : offset + getLength(address));
   }
 
   /** Returns whether {@code address}, which is valid in both arenas, names one write in both. */

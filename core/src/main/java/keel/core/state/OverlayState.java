@@ -11,4 +11,10 @@ public enum OverlayState {
   public NodeState getNodeState() {
     return this == LIVE ? NodeState.LIVE : NodeState.DELETED;
   }
+
+  /** Sets the state and the pin of {@code node}. */
+  public void applyTo(Node node) {
+    node.state = getNodeState();
+    node.isPinned = this == PINNED;
+  }
 }

@@ -65,8 +65,7 @@ public final class PendingStates {
   void applyTo(Node node) {
     OverlayState state = states.get(node.id);
     if (state != null) {
-      node.state = state.getNodeState();
-      node.isPinned = state == OverlayState.PINNED;
+      state.applyTo(node);
     }
   }
 

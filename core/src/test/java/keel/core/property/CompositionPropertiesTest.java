@@ -342,13 +342,7 @@ class CompositionPropertiesTest {
   }
 
   private static void mergeTogether(Document document, List<EncodedComposition> compositions) {
-    BulkMerge merge = document.startBulkMerge(compositions);
-    try {
-      merge.mergeBlocks();
-      merge.commit();
-    } finally {
-      merge.abort();
-    }
+    document.startBulkMerge(compositions).mergeAndCommit();
   }
 
   private static NodeContent createSection(int childCount, NodeContent child) {

@@ -1,5 +1,7 @@
 package keel.replication.transfer;
 
+import keel.replication.wire.Tuning;
+
 /** What a transfer carries. A link has at most one transfer of each kind in each direction. */
 public enum TransferKind {
   STATE(50, 4 << 10),
@@ -8,6 +10,9 @@ public enum TransferKind {
   BLOB(10, 1 << 10),
   /** A blob that a user waits for. */
   URGENT_BLOB(30, 4 << 10);
+
+  /** Holds the compositions of a heavy shift. */
+  private static final int MAX_UNMERGED_BYTES = 20 << 20;
 
   /**
    * The queueing delay that the transfer aims for, which is also its priority. Where transfers
@@ -22,6 +27,11 @@ public enum TransferKind {
   TransferKind(int targetDelayMillis, int windowIncrementBytes) {
     this.windowIncrementBytes = windowIncrementBytes;
     this.targetDelayMillis = targetDelayMillis;
+  }
+
+  /** Returns how many received bytes may wait. Waiting compositions are merged in one pass. */
+  int getMaxUnconsumedBytes() {
+    return this == STATE ? MAX_UNMERGED_BYTES : Tuning.MAX_BUFFER_BYTES;
   }
 
   /** Returns whether the transfer takes only the capacity that state leaves. */

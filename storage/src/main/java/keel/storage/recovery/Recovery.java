@@ -9,9 +9,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 import keel.core.Difference;
-import keel.core.Edit;
 import keel.core.FixedVersion;
-import keel.core.MalformedDataException;
 import keel.core.codec.EncodedComposition;
 import keel.core.document.Document;
 import keel.storage.Manifest;
@@ -24,7 +22,6 @@ import keel.storage.composition.CompositionCodec;
 import keel.storage.composition.KeptCompositions;
 import keel.storage.disk.Disk;
 import keel.storage.disk.DiskFile;
-import keel.storage.file.Encodings;
 import keel.storage.file.Failures;
 import keel.storage.file.FileNames;
 import keel.storage.log.LogContent;
@@ -124,8 +121,8 @@ public record Recovery(
         Failures.decode(
             FileNames.CHECKPOINT,
             () -> Document.openForEditing(checkpoint.store(), manifest.deviceId(), random));
+    LogReplay.replayLogs(document, history.getCompositions(), logs);
     for (LogContent log : logs) {
-      replayLog(document, history, log);
       if (log.composition() != null) {
         history.recoverGap(
             new Checkpoint.Gap(log.index().getFormat().sequence() - 1, log.composition().gained()));
@@ -240,24 +237,5 @@ public record Recovery(
                       composition.getRange(), composition.getEditCount(), logged.bytes()));
               return composition;
             });
-  }
-
-  private static void replayLog(Document document, EditHistory history, LogContent log) {
-    if (log.startDigest() != 0 && log.startDigest() != document.getVersion().getDigest()) {
-      throw Failures.createCorrupt(
-          log.index().getFormat().getFileName(),
-          "it follows other edits than this directory holds");
-    }
-    List<Edit> edits = log.edits();
-    try {
-      keepComposition(history.getCompositions(), log).ifPresent(document::merge);
-      for (int start = 0, end; start < edits.size(); start = end) {
-        end = Encodings.findRunEnd(edits, start, REPLAY_BATCH_BYTES);
-        document.integrate(edits.subList(start, end));
-      }
-    } catch (MalformedDataException e) {
-      throw Failures.createCorrupt(
-          log.index().getFormat().getFileName(), "replay failed: " + e.getMessage());
-    }
   }
 }

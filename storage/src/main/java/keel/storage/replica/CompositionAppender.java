@@ -162,9 +162,11 @@ final class CompositionAppender {
   }
 
   private CompletableFuture<Void> mergeBatch(List<Request> batch) {
-    return mergeOnFork(
-        batch.stream().map(request -> request.composition.join()).toList(),
-        merge -> commitBatch(batch, merge));
+    return mergeOnFork(listCompositions(batch), merge -> commitBatch(batch, merge));
+  }
+
+  private static List<EncodedComposition> listCompositions(List<Request> requests) {
+    return requests.stream().map(request -> request.composition.join()).toList();
   }
 
   private CompletableFuture<Void> mergeOnFork(
@@ -207,7 +209,7 @@ final class CompositionAppender {
       }
     } catch (RuntimeException e) {
       merge.abort();
-      requests.stream().filter(request -> request.isMerged).forEach(this::showLogged);
+      showLogged(requests.stream().filter(request -> request.isMerged).toList());
       throw e;
     }
     if (!requests.isEmpty()) {
@@ -215,10 +217,13 @@ final class CompositionAppender {
     }
   }
 
-  /** Merges a composition that was logged before its batch failed, as on a full disk. */
-  private void showLogged(Request request) {
+  /** Merges the compositions that were logged before their batch failed, as on a full disk. */
+  private void showLogged(List<Request> requests) {
+    if (requests.isEmpty()) {
+      return;
+    }
     try {
-      replica.getDocument().merge(request.composition.join());
+      replica.getDocument().startBulkMerge(listCompositions(requests)).mergeAndCommit();
     } catch (RuntimeException e) {
       replica.fail(
           new StorageException(
