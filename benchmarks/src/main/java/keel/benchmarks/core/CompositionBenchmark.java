@@ -1,6 +1,7 @@
 package keel.benchmarks.core;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
@@ -19,10 +20,14 @@ import keel.storage.composition.CompositionCodec;
 
 /**
  * Measures a catch-up by compositions, without network or log: their size, the time to build them,
- * and the time to merge them. The properties {@code pieceEdits} and {@code rounds} set the edits in
- * each composition and the repetitions.
+ * and the time to merge them. The properties {@code pieceEdits}, {@code batchSize} and {@code
+ * rounds} set the edits in each composition, the compositions that are merged together, and the
+ * repetitions.
  */
 final class CompositionBenchmark {
+  /** So many consecutive edits of one site are a laptop's, which composes them by itself. */
+  private static final int MIN_LAPTOP_EDIT_COUNT = 1000;
+
   private CompositionBenchmark() {}
 
   static void run(MergeFixture fixture) throws IOException {
@@ -40,10 +45,14 @@ final class CompositionBenchmark {
       composeMillis[round] = measureMillis(startNanos);
       Document document = fixture.openDocument();
       startNanos = System.nanoTime();
-      for (byte[] piece : pieces) {
-        EncodedComposition composition = CompositionCodec.decompress(piece);
+      for (List<byte[]> batch :
+          pieces.stream()
+              .gather(Gatherers.windowFixed(Integer.getInteger("batchSize", 128)))
+              .toList()) {
+        List<EncodedComposition> compositions =
+            batch.stream().map(CompositionCodec::decompress).toList();
         long stageNanos = System.nanoTime();
-        BulkMerge merge = document.startBulkMerge(composition);
+        BulkMerge merge = document.startBulkMerge(compositions);
         ownerMillis[round] = Math.max(ownerMillis[round], measureMillis(stageNanos));
         merge.mergeBlocks(next -> BlockPipeline.mergeBlocks(next, ForkJoinPool.commonPool()));
         stageNanos = System.nanoTime();
@@ -76,10 +85,22 @@ final class CompositionBenchmark {
   }
 
   private static List<byte[]> compose(List<Edit> edits) {
-    return edits.stream()
-        .gather(Gatherers.windowFixed(Integer.getInteger("pieceEdits", 15_000)))
-        .map(piece -> CompositionCodec.compress(Composer.composeEdits(piece)).bytes())
-        .toList();
+    int maxEditCount = Integer.getInteger("pieceEdits", 15_000);
+    List<byte[]> pieces = new ArrayList<>();
+    int start = 0;
+    int siteStart = 0;
+    for (int end = 1; end <= edits.size(); end++) {
+      boolean endsSite = end == edits.size() || edits.get(end).site() != edits.get(end - 1).site();
+      if (end == edits.size()
+          || end - start == maxEditCount
+          || (endsSite && end - siteStart >= MIN_LAPTOP_EDIT_COUNT)) {
+        pieces.add(
+            CompositionCodec.compress(Composer.composeEdits(edits.subList(start, end))).bytes());
+        start = end;
+      }
+      siteStart = endsSite ? end : siteStart;
+    }
+    return pieces;
   }
 
   private static Collection<Integer> measureColumns(List<byte[]> pieces) {
