@@ -500,11 +500,11 @@ public final class EditBuilder {
     switch (inverse) {
       case Inverse.DeleteNode _, Inverse.RepeatDelete _ when textReverter.hasUnrestoredText(node) ->
           edit.reportSkipped(node.id);
-      case Inverse.DeleteNode _ -> reportUndo(node, deletes.revertInsert(node));
+      case Inverse.DeleteNode _ -> reportDeletion(node, deletes.revertInsert(node));
       case Inverse.RevertDelete delete ->
           moves.restoreInHost(
               node, delete.timestamp(), () -> reportUndo(node, deletes.revertDelete(node, delete)));
-      case Inverse.RepeatDelete delete -> reportUndo(node, deletes.repeatDelete(node, delete));
+      case Inverse.RepeatDelete delete -> reportDeletion(node, deletes.repeatDelete(node, delete));
       case Inverse.RepeatMove move ->
           reportUndo(
               node,
@@ -527,6 +527,13 @@ public final class EditBuilder {
       case Inverse.RevertEntry change ->
           setEntryPresent(node, change.entry(), !change.wasInserted());
       case Inverse.Skipped _, Inverse.RevertSideChange _ -> {}
+    }
+  }
+
+  private void reportDeletion(Node node, boolean isApplied) {
+    reportUndo(node, isApplied);
+    if (!isApplied && node.state == NodeState.LIVE) {
+      textReverter.repeatMovedRemoval(node);
     }
   }
 

@@ -135,6 +135,26 @@ class TextUndoTest {
         .containsExactlyInAnyOrder(author.getId("p"), author.getId("q"));
   }
 
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void movedTextIsNotRestoredIfItsNewParagraphStays(boolean isRedone) {
+    Id insertion = author.insertNode("P", 0, "q'Set it to '");
+    Id removal = author.replaceText("p", "Set it to ", "");
+    Operation[] undos = {new Operation.Undo(removal), new Operation.Undo(insertion)};
+    if (isRedone) {
+      undos = new Operation[] {new Operation.Undo(author.undoEdit(author.apply(undos)))};
+    }
+    Peer.synchronize(peers);
+    colleague.spliceText("q", 10, 0, "zero");
+    Peer.synchronize(peers);
+
+    Id undo = author.apply(undos);
+
+    assertThat(author.renderTree()).isEqualTo("P(q'Set it to zero' p'50 Nm')");
+    assertThat(author.document.listSkippedNodes(undo))
+        .containsExactlyInAnyOrder(author.getId("p"), author.getId("q"));
+  }
+
   /** Returns what the editor sends for one step: an undo of each edit, the latest first. */
   private Operation[] createUndos() {
     return author.log.subList(1, author.log.size()).reversed().stream()

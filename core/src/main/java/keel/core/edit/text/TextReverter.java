@@ -155,6 +155,21 @@ public final class TextReverter {
         && unrestoredTexts.contains(node.text.getCharacters());
   }
 
+  /**
+   * Removes again the text that the previous step restored, if {@code node}, whose insert stays,
+   * has a copy of it. The undone edits then moved that text into {@code node}.
+   */
+  public void repeatMovedRemoval(Node node) {
+    Reverted step = reverted.isEmpty() ? null : reverted.getLast();
+    if (step != null
+        && step.splice.inserted().length() == 0
+        && node.text.getCharacters().contains(step.splice.removed().getCharacters())) {
+      repeatSplice(reverted.removeLast());
+      marks.restoreMarks(step.range.family(), step.replaced);
+      edit.reportSkipped(step.range.locateStart(edit.nodes).text().node());
+    }
+  }
+
   private void repeatSplice(Reverted step) {
     texts.replaceText(step.range.family(), step.splice.removed(), step.replaced);
   }
