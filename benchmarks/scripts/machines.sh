@@ -9,10 +9,10 @@ congestion_control_file=/proc/sys/net/ipv4/tcp_congestion_control
 print_usage() {
   cat >&2 <<'USAGE'
 On the build machine:
-  machines.sh prepare BUNDLE [NODE_COUNT [PRODUCT_COMMIT]]
+  machines.sh prepare BUNDLE [MANUAL_SIZE [PRODUCT_COMMIT]]
 On each machine of LAYOUT, as root:
-  machines.sh start BUNDLE LAYOUT HOST DATA_DIRECTORY LOG_DIRECTORY    also after a crash
-  machines.sh kill DATA_DIRECTORY
+  machines.sh start BUNDLE LAYOUT HOST DIRECTORY LOG_DIRECTORY    also after a crash
+  machines.sh kill DIRECTORY
   machines.sh partition BUNDLE LAYOUT HOST site|laptops SCHEDULE
 On the driver, which is not in LAYOUT:
   machines.sh bench BUNDLE LAYOUT ARGUMENTS...     keel-bench run
