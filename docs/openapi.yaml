@@ -1779,6 +1779,10 @@ components:
         sizes: { $ref: "#/components/schemas/Sizes" }
         process: { $ref: "#/components/schemas/Process" }
         members: { type: array, items: { $ref: "#/components/schemas/Member" } }
+        sites:
+          description: With `detail`, this peer's site first. Empty if all devices are near each other.
+          type: array
+          items: { $ref: "#/components/schemas/Site" }
         devices: { type: array, items: { $ref: "#/components/schemas/Device" } }
     Transfer:
       type: object
@@ -1816,6 +1820,16 @@ components:
         lastSeenMillis: { type: integer }
         missingIdCount: { type: integer }
         needsUpgrade: { type: boolean }
+    Site:
+      type: object
+      required: [own, deviceIds, lastSeenMillis, missingIdCount]
+      properties:
+        own: { type: boolean }
+        deviceIds: { type: array, items: { type: integer } }
+        gatewayDeviceId: { type: integer, description: The device that carries the site's link }
+        uplinkDeviceId: { type: integer, description: The device at the other end of that link }
+        lastSeenMillis: { type: integer }
+        missingIdCount: { type: integer, description: The least of its devices }
     Network:
       type: object
       required: [online]

@@ -123,6 +123,15 @@ export interface Member {
   missingIdCount: number;
 }
 
+export interface Site {
+  own: boolean;
+  deviceIds: number[];
+  gatewayDeviceId?: number;
+  uplinkDeviceId?: number;
+  lastSeenMillis: number;
+  missingIdCount: number;
+}
+
 export interface PeerStatus {
   version: string;
   nodeCount: number;
@@ -144,6 +153,7 @@ export interface PeerStatus {
   divergence: string | null;
   transfer: { part: "live" | "memoryArea"; receivedBytes: number; totalBytes: number } | null;
   members?: Member[];
+  sites?: Site[];
   devices?: Device[];
 }
 

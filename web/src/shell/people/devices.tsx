@@ -3,6 +3,7 @@ import type { ComponentChildren } from "preact";
 import { useEffect, useState } from "preact/hooks";
 import type { Device, Holder } from "../../api/types";
 import { ExchangeFiles } from "./exchange-files";
+import { SiteList } from "./site-list";
 import { QueryStatus } from "../widgets/parts";
 import { useQuery } from "../state/use-query";
 import { Icon } from "../widgets/icon";
@@ -83,6 +84,7 @@ export function ComputerList({ workspace }: { workspace: Workspace }) {
           );
         })}
       </ul>
+      {result.value && <SiteList status={result.value} />}
       <ExchangeFiles api={workspace.api} devices={others} />
     </section>
   );

@@ -48,6 +48,7 @@ final class StatusReport {
             formatSize("logBytes"),
             formatSize("editArchiveBytes")));
     addNotices(lines);
+    addSites(lines);
     addDevices(lines);
     return lines;
   }
@@ -99,6 +100,51 @@ final class StatusReport {
     for (int index = 0; status.hasValue("/repairs/" + index); index++) {
       lines.add(formatRow("Repaired", "%s", status.getText("/repairs/" + index)));
     }
+  }
+
+  private void addSites(List<String> lines) {
+    for (String site : status.listElements("/sites", "own")) {
+      int deviceCount = 0;
+      while (status.hasValue(site + "/deviceIds/" + deviceCount)) {
+        deviceCount++;
+      }
+      StringBuilder text =
+          new StringBuilder(
+              status.isTrue(site + "/own")
+                  ? "this one"
+                  : "of " + findDeviceName(site + "/deviceIds/0"));
+      text.append(", devices: ").append(deviceCount);
+      if (status.hasValue(site + "/gatewayDeviceId")) {
+        text.append(", linked by ")
+            .append(findDeviceName(site + "/gatewayDeviceId"))
+            .append(" to ")
+            .append(findDeviceName(site + "/uplinkDeviceId"));
+      }
+      if (!status.isTrue(site + "/own")) {
+        text.append(
+            String.format(
+                Locale.ROOT,
+                ", changes behind: %,d (reported %,d s ago)",
+                status.getNumber(site + "/missingIdCount"),
+                Math.max(0, nowMillis - status.getNumber(site + "/lastSeenMillis")) / 1000));
+      }
+      lines.add(formatRow("Site", "%s", text));
+    }
+  }
+
+  /** Returns the name of the device whose {@code deviceId} is at {@code pointer}. */
+  private String findDeviceName(String pointer) {
+    long deviceId = status.getNumber(pointer);
+    if (deviceId == status.getNumber("/deviceId")) {
+      return "this device";
+    }
+    return status.listElements("/members", "address").stream()
+        .filter(member -> status.getNumber(member + "/deviceId") == deviceId)
+        .map(
+            member ->
+                status.getText(member + (status.hasValue(member + "/name") ? "/name" : "/address")))
+        .findFirst()
+        .orElse("an unknown device");
   }
 
   private void addDevices(List<String> lines) {

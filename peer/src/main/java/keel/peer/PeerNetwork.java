@@ -168,6 +168,13 @@ final class PeerNetwork implements NetworkControl {
     return Device.removeRevoked(replicator.listMembers(), access.listDevices());
   }
 
+  @Override
+  public List<ReplicationStatus.Site> listSites() {
+    Set<Integer> deviceIds =
+        listMembers().stream().map(ReplicationStatus.Member::deviceId).collect(Collectors.toSet());
+    return replicator.listSites(deviceIds::contains);
+  }
+
   /** Addresses spread faster than the roster, so their sightings are often the later ones. */
   @Override
   public List<Device> listDevices() {

@@ -1,5 +1,6 @@
 package keel.replication;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,22 @@ public record ReplicationStatus(
    */
   public record Transfer(
       PeerAddress source, boolean isMemoryArea, long receivedByteCount, long totalByteCount) {}
+
+  /**
+   * The devices of one zone, as they were last reported.
+   *
+   * @param gatewayDeviceId the device that carries the site's link towards the root, or -1
+   * @param uplinkDeviceId the device at the other end of that link, or -1
+   * @param lastSeenMillis the latest {@link Member#lastSeenMillis} of its devices
+   * @param missingIdCount the least {@link Member#missingIdCount} of its devices
+   */
+  public record Site(
+      boolean isOwn,
+      List<Integer> deviceIds,
+      int gatewayDeviceId,
+      int uplinkDeviceId,
+      long lastSeenMillis,
+      long missingIdCount) {}
 
   /**
    * A device that holds the manual.

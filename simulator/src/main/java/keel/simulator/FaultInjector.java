@@ -3,6 +3,7 @@ package keel.simulator;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import keel.simulateddisk.MemoryDisk;
 import keel.simulator.network.AccessLink;
@@ -15,6 +16,8 @@ final class FaultInjector {
   private static final long MAX_CLOCK_ERROR_MILLIS = 20 * 60 * 60 * 1000L;
 
   private static final long HEALTHY_DELAY_MICROS = 500;
+
+  private static final int MAX_SITE_COUNT = 3;
 
   private final Simulation simulation;
   private final SimulatedNetwork network;
@@ -50,6 +53,7 @@ final class FaultInjector {
       case SLOW_LINK -> {
         machine.setAccessLink(new AccessLink(random.nextDouble(0.25, 8), random.nextInt(40)));
       }
+      case SITES -> divideIntoSites();
       // An inviter stays reachable, since it may be the only address that a joiner knows.
       case BLOCKED_INBOUND_PORT -> machine.setInboundBlocked(!simulation.isInviter(machine));
       case OFFLINE -> switchPeer(machine, FaultInjector::setOffline);
@@ -111,10 +115,12 @@ final class FaultInjector {
   }
 
   /**
-   * Ends every fault except the clock errors and the blocked ports, and starts every stopped peer.
+   * Ends every fault except the clock errors, the blocked ports and the sites, and starts every
+   * stopped peer.
    */
   void endFaults() {
     healNetwork();
+    connectSites(() -> new AccessLink(50, 80));
     network.lossRate = 0;
     network.delayMicros = Math.min(network.delayMicros, 25_000);
     for (Machine machine : machines) {
@@ -139,6 +145,32 @@ final class FaultInjector {
   private void scheduleEnd(Runnable action) {
     int bound = random.nextBoolean() ? 1500 : simulation.settings.durationMillis();
     simulation.scheduleWhileFaulty(1 + random.nextInt(bound), action);
+  }
+
+  /** Spreads the machines over sites, with a narrow or a long link between each two. */
+  private void divideIntoSites() {
+    int siteCount = random.nextInt(2, MAX_SITE_COUNT + 1);
+    connectSites(
+        () ->
+            new AccessLink(
+                random.nextDouble(0.25, 8), random.nextBoolean() ? 4 : random.nextInt(40, 700)));
+    for (Machine machine : machines) {
+      machine.setZone(random.nextInt(siteCount));
+      runOnPeer(
+          machine,
+          peer ->
+              peer.listOpenLinks().stream()
+                  .filter(link -> link.getRemoteEnd().owner.zone != peer.zone)
+                  .forEach(SimulatedLink::close));
+    }
+  }
+
+  private void connectSites(Supplier<AccessLink> linkFactory) {
+    for (int second = 1; second < MAX_SITE_COUNT; second++) {
+      for (int first = 0; first < second; first++) {
+        network.connectZones(first, second, linkFactory.get());
+      }
+    }
   }
 
   private void partitionNetwork() {

@@ -35,6 +35,7 @@ final class Machine {
 
   private final Simulation simulation;
   private int side;
+  private int zone;
   private @Nullable AccessLink accessLink;
   private boolean isInboundBlocked;
   private long clockOffsetMillis;
@@ -60,6 +61,13 @@ final class Machine {
     this.side = side;
     if (peer != null) {
       peer.side = side;
+    }
+  }
+
+  void setZone(int zone) {
+    this.zone = zone;
+    if (peer != null) {
+      peer.zone = zone;
     }
   }
 
@@ -100,6 +108,7 @@ final class Machine {
     setAccessLink(accessLink);
     setInboundBlocked(isInboundBlocked);
     setSide(side);
+    setZone(zone);
     setClockOffset(clockOffsetMillis);
     try {
       started.start();

@@ -1,9 +1,11 @@
 package keel.simulator.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import java.util.ArrayList;
 import java.util.List;
+import keel.replication.ReplicationStatus.Site;
 import keel.replication.wire.MessageType;
 import keel.simulator.network.AccessLink;
 import keel.simulator.network.SimulatedLink;
@@ -159,6 +161,31 @@ class SitesTest {
     long stallMillis = peer.network.random.nextLong(100);
     peer.consumeCpuTime(1000 * stallMillis);
     peer.network.schedule(1250 * stallMillis + 1, () -> scheduleStalls(peer));
+  }
+
+  @Test
+  void statusNamesTheSitesTheirLinkAndTheLagOfOneThatIsCutOff() {
+    SimulatedSites sites = new SimulatedSites(1, 6, 4, new AccessLink(1, 700));
+    SimulatedPeer observer = sites.cluster.peers.getFirst();
+    SimulatedPeer gateway = sites.listGateways().getFirst();
+    int uplinkDeviceId = sites.findParent(gateway).replica.getDeviceId();
+    sites.network.runFor(120_000);
+    sites.cluster.peers.forEach(peer -> peer.side = peer.zone);
+    observer.makeEdit(100, 25);
+    sites.network.runFor(100);
+
+    assertThat(observer.replicator.listSites(_ -> true))
+        .extracting(
+            Site::isOwn,
+            Site::deviceIds,
+            Site::gatewayDeviceId,
+            Site::uplinkDeviceId,
+            Site::missingIdCount)
+        .containsExactly(
+            tuple(true, List.of(0, 1, 2, 3, 4, 5), -1, -1, 0L),
+            tuple(false, List.of(6, 7, 8, 9), gateway.replica.getDeviceId(), uplinkDeviceId, 25L));
+    assertThat(new SimulatedCluster(1, 5).peers.getFirst().replicator.listSites(_ -> true))
+        .isEmpty();
   }
 
   @Test

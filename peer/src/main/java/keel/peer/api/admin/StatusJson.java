@@ -122,6 +122,28 @@ public final class StatusJson {
     json.writeEndArray();
   }
 
+  static void writeSites(JsonGenerator json, List<ReplicationStatus.Site> sites)
+      throws IOException {
+    json.writeArrayFieldStart("sites");
+    for (ReplicationStatus.Site site : sites) {
+      json.writeStartObject();
+      json.writeBooleanField("own", site.isOwn());
+      json.writeArrayFieldStart("deviceIds");
+      for (int deviceId : site.deviceIds()) {
+        json.writeNumber(deviceId);
+      }
+      json.writeEndArray();
+      if (site.gatewayDeviceId() >= 0) {
+        json.writeNumberField("gatewayDeviceId", site.gatewayDeviceId());
+        json.writeNumberField("uplinkDeviceId", site.uplinkDeviceId());
+      }
+      json.writeNumberField("lastSeenMillis", site.lastSeenMillis());
+      json.writeNumberField("missingIdCount", site.missingIdCount());
+      json.writeEndObject();
+    }
+    json.writeEndArray();
+  }
+
   /** Returns the digest of the set of edits that {@code document} holds. */
   public static String formatVersion(DocumentView document) {
     return HexFormat.of().toHexDigits(document.getVersion().getDigest());

@@ -92,6 +92,7 @@ public final class StatusResource implements Handler {
     if (hasMembers) {
       StatusJson.writeMembers(
           json, context.network().listMembers(), context.network().listDevices());
+      StatusJson.writeSites(json, context.network().listSites());
     }
   }
 

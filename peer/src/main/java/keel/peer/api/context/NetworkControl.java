@@ -40,6 +40,9 @@ public interface NetworkControl {
   /** Returns the addresses and the lag of the other devices, without the revoked ones. */
   List<ReplicationStatus.Member> listMembers();
 
+  /** Returns the sites, or nothing if all known devices are near each other. */
+  List<ReplicationStatus.Site> listSites();
+
   List<Device> listDevices();
 
   /**
