@@ -90,6 +90,7 @@ the [docs](../README.md) describe the present product. Notes on single faults ar
 - [How edits travel between peers](replication-dissemination.md)
 - [Noticing a heal](replication-overlay.md)
 - [The slowest peer of a heal](replication-slowest-peer.md)
+- [Zones: each byte crosses a slow link once](zones.md)
 - [Revocation](revocation.md)
 
 ## Editor
