@@ -3,6 +3,7 @@ package keel.testkit.workload;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -33,10 +34,18 @@ public final class EditGenerator {
     /** Everyone types in the same paragraph. */
     ONE_PARAGRAPH,
     /** Moves, deletes and restores of whole parts. */
-    LARGE_SUBTREES
+    LARGE_SUBTREES,
+    /** Everyone types in the same dozen paragraphs. */
+    HOT_PARAGRAPHS,
+    /** Moves, deletes and restores of the rows of the first table. */
+    TABLE_ROWS,
+    /** Everyone overwrites the same values, moves the same nodes and replaces the same tables. */
+    OVERWRITES
   }
 
   private static final int HOT_SECTIONS_PER_CHAPTER = 20;
+  private static final int HOT_PARAGRAPH_COUNT = 12;
+  private static final int OVERWRITTEN_CHAPTER_COUNT = 3;
   private static final int MAXIMUM_TARGET_DEPTH = 7;
 
   private final List<Chapter> chapters;
@@ -55,6 +64,9 @@ public final class EditGenerator {
     String pendingKeys = "";
     @Nullable String pendingMerge;
     @Nullable String pendingRestore;
+
+    /** By original table, the id of this user's latest replacement. */
+    final Map<Node, String> replacedTables = new HashMap<>();
   }
 
   public EditGenerator(ManualModel model, long seed) {
@@ -83,6 +95,9 @@ public final class EditGenerator {
             case REPLACEMENTS -> replaceWord(peer, pickElement(pickElement(chapters).blocks));
             case ONE_PARAGRAPH -> typeText(peer, user, chapters.getFirst().blocks.getLast());
             case LARGE_SUBTREES -> editPart(peer, user, chapter);
+            case HOT_PARAGRAPHS -> typeText(peer, user, pickHotParagraph());
+            case TABLE_ROWS -> editRow(peer, user);
+            case OVERWRITES -> overwriteNode(peer, user);
           };
     }
     return List.of(edit);
@@ -340,6 +355,71 @@ public final class EditGenerator {
     return user.pendingRestore != null || random.nextInt(4) == 0
         ? deleteOrRestore(peer, user, part)
         : moveNode(peer, part, part.parent);
+  }
+
+  private PlannedEdit editRow(int peer, User user) {
+    Node table =
+        chapters.stream()
+            .flatMap(chapter -> chapter.tables.stream())
+            .findFirst()
+            .orElseThrow(() -> new IllegalStateException("mix TABLE_ROWS needs a table"));
+    Node row = pickElement(table.children);
+    return user.pendingRestore != null || random.nextInt(4) == 0
+        ? deleteOrRestore(peer, user, row)
+        : moveNode(peer, row, table);
+  }
+
+  private @Nullable PlannedEdit overwriteNode(int peer, User user) {
+    Chapter chapter =
+        chapters.get(random.nextInt(Math.min(OVERWRITTEN_CHAPTER_COUNT, chapters.size())));
+    Node section = pickHotSection(chapter);
+    Node block = pickElement(chapter.blocks);
+    int sample = random.nextInt(100);
+    if (sample < 40) {
+      String value = String.format(Locale.ROOT, "%03d ", random.nextInt(1000));
+      Node node = getTextNode(block);
+      int deleteCount = Math.min(value.length(), node.initialLength);
+      return new PlannedEdit(peer, Operations.formatText(node.id, 0, deleteCount, value));
+    } else if (sample < 55) {
+      String value = Integer.toString(random.nextInt(1000));
+      return new PlannedEdit(peer, Operations.formatSetAttribute(block.id, "torque", value));
+    } else if (sample < 65) {
+      return new PlannedEdit(peer, Operations.formatRelabel(section.id, text.generateTitle()));
+    } else if (sample < 85) {
+      return moveNode(peer, block, block.isRow && block.parent != null ? block.parent : section);
+    } else if (sample < 95) {
+      return moveSection(
+          peer, section, random.nextBoolean() ? chapter.node : pickHotSection(chapter));
+    }
+    return chapter.tables.isEmpty() ? null : replaceTable(peer, user, pickElement(chapter.tables));
+  }
+
+  /** Deletes {@code table}, or this user's replacement of it, and inserts one of the same size. */
+  private PlannedEdit replaceTable(int peer, User user, Node table) {
+    StringJoiner rows = new StringJoiner(",");
+    for (Node row : table.children) {
+      StringJoiner cells = new StringJoiner(",");
+      row.children.forEach(
+          _ -> cells.add(Operations.formatContent("entry", "", text.generateCell(), "")));
+      rows.add(Operations.formatContent("row", "", "", cells.toString()));
+    }
+    String content = Operations.formatContent("table", text.generateTitle(), "", rows.toString());
+    return new PlannedEdit(
+        peer,
+        Operations.formatDelete(user.replacedTables.getOrDefault(table, table.id))
+            + ","
+            + Operations.formatAppend(Objects.requireNonNull(table.parent).id, content),
+        created -> {
+          synchronized (this) {
+            user.replacedTables.put(table, created.getFirst());
+          }
+        });
+  }
+
+  private Node pickHotParagraph() {
+    List<Node> blocks = chapters.getFirst().blocks;
+    return blocks.get(
+        blocks.size() - 1 - random.nextInt(Math.min(HOT_PARAGRAPH_COUNT, blocks.size())));
   }
 
   private boolean isKnownTo(int peer, Node node) {

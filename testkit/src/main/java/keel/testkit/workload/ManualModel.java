@@ -27,6 +27,8 @@ public final class ManualModel {
     /** Paragraphs, notes and table rows: the units that are inserted, moved and deleted. */
     final List<Node> blocks = new ArrayList<>();
 
+    final List<Node> tables = new ArrayList<>();
+
     /** Inserts minus deletes; the generator steers it toward zero. */
     int blockSurplus;
 
@@ -118,6 +120,7 @@ public final class ManualModel {
       switch (line.type()) {
         case "section" -> chapters.getLast().sections.add(node);
         case "para", "note", "row" -> chapters.getLast().blocks.add(node);
+        case "table" -> chapters.getLast().tables.add(node);
         default -> {}
       }
     }
