@@ -86,7 +86,8 @@ public final class Document extends StateView {
         state.steps,
         new RevisionCache(state.header.sites),
         new UndoHistory(),
-        new TransactionView(state));
+        new TransactionView(state),
+        state.tables);
   }
 
   /**

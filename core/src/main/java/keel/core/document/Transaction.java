@@ -11,6 +11,7 @@ import keel.core.ot.Step;
 import keel.core.state.Node;
 import keel.core.state.NodeTable;
 import keel.core.state.PackedIds;
+import keel.core.table.command.TableSummaries;
 import keel.core.tree.NodeHashes;
 import keel.core.tree.TreeResolver;
 import keel.core.tree.TreeSummary;
@@ -29,6 +30,7 @@ final class Transaction {
   final TreeResolver tree;
   final IndexedIntegrator steps;
   final CompositionIntegrator compositions;
+  final TableSummaries tables;
   final @Nullable Consumer<Step> observer;
 
   /** What a rollback restores: the summary, and each advanced counter as a packed id. */
@@ -41,6 +43,7 @@ final class Transaction {
     this.records = records;
     this.observer = observer;
     nodes = new NodeTable(header.sites, records);
+    tables = new TableSummaries(nodes);
     tree = new TreeResolver(nodes, header.summary);
     steps = new IndexedIntegrator(nodes, tree, observer);
     compositions = new CompositionIntegrator(nodes, steps);
@@ -89,6 +92,7 @@ final class Transaction {
     }
     header.summary.treeHash += nodes.pendingStates.getHashChange();
     header.conflicts.addChanges(nodes);
+    tables.recordChanges();
     header.clock = Math.max(header.clock, timestamp);
     rememberCommittedState();
     previousCounters.clear();
@@ -96,6 +100,7 @@ final class Transaction {
   }
 
   void rollBack() {
+    tables.recordChanges();
     tree.discardPending();
     nodes.rollBack();
     header.summary.assignFrom(committedSummary);
@@ -117,6 +122,8 @@ final class Transaction {
   void exchangeState(Transaction fork) {
     nodes.evictAllNodes();
     fork.nodes.evictAllNodes();
+    tables.discardAll();
+    fork.tables.discardAll();
     Header own = header.copy();
     header.assignFrom(fork.header);
     fork.header.assignFrom(own);

@@ -15,6 +15,7 @@ import keel.core.edit.context.EditContext;
 import keel.core.state.Inverse;
 import keel.core.state.Node;
 import keel.core.table.VisibleCopies;
+import keel.core.table.command.TableSummaries;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,10 +31,11 @@ final class CopiedCellReverter {
   private final List<Source> sources = new ArrayList<>();
 
   /** Reads the state before {@code inverses} are applied. */
-  CopiedCellReverter(EditContext edit, DocumentView view, List<Inverse> inverses) {
+  CopiedCellReverter(
+      EditContext edit, DocumentView view, TableSummaries tables, List<Inverse> inverses) {
     this.edit = edit;
     this.view = view;
-    VisibleCopies copies = new VisibleCopies(view);
+    VisibleCopies copies = new VisibleCopies(view, group -> tables.mayHaveCopies(view, group));
     LongSet visitedIds = new LongOpenHashSet(0);
     for (Inverse inverse : inverses) {
       Id entry = findDeletedEntry(edit.nodes.getNode(inverse.node()));

@@ -53,6 +53,7 @@ import keel.core.state.VersionVector;
 import keel.core.table.command.EntryPinner;
 import keel.core.table.command.RestoredSpans;
 import keel.core.table.command.SpanDivider;
+import keel.core.table.command.TableSummaries;
 import keel.core.text.Words;
 import keel.core.tree.Joins;
 import keel.core.tree.TreeResolver;
@@ -70,7 +71,8 @@ public final class EditBuilder {
       IndexedIntegrator integrator,
       RevisionCache revisions,
       UndoHistory undoHistory,
-      DocumentView view) {}
+      DocumentView view,
+      TableSummaries tables) {}
 
   private final MoveOperations moves;
   private final JoinOperations joins;
@@ -101,7 +103,7 @@ public final class EditBuilder {
         new EditContext(
             workspace.nodes(), workspace.version(), workspace.integrator(), siteIndex, timestamp);
     this.workspace = workspace;
-    pinner = new EntryPinner(workspace.view());
+    pinner = new EntryPinner(workspace.view(), workspace.tables());
     TreeEntries entries = new TreeEntries(edit, workspace.tree(), workspace.summary());
     deletes = new DeleteOperations(edit, workspace.tree(), entries);
     moves = new MoveOperations(edit, workspace.tree(), entries, deletes);
@@ -162,7 +164,7 @@ public final class EditBuilder {
         textReverter.extendSidesForDigits(findInverses(undo.edit()));
       }
     }
-    SpanDivider divider = new SpanDivider(workspace.view());
+    SpanDivider divider = new SpanDivider(workspace.view(), workspace.tables());
     for (Operation requested : operations) {
       if (!SpanDivider.maySeparateRows(requested)) {
         divideSpans(author, divider);
@@ -436,7 +438,8 @@ public final class EditBuilder {
       edit.reportSkipped(inverses.getFirst().node());
       return;
     }
-    CopiedCellReverter copiedCells = new CopiedCellReverter(edit, workspace.view(), inverses);
+    CopiedCellReverter copiedCells =
+        new CopiedCellReverter(edit, workspace.view(), workspace.tables(), inverses);
     applyInverses(inverses);
     copiedCells.reportOutdatedCopies();
   }
@@ -477,7 +480,8 @@ public final class EditBuilder {
     edit.undoingAuthor = id -> edit.hasSpent(id) || edit.includesUndoneEdit.test(id);
     List<Inverse> inverses = InverseDecoder.decode(revert.inverses(), edit.sites);
     textReverter.extendSidesForDigits(inverses);
-    CopiedCellReverter copiedCells = new CopiedCellReverter(edit, workspace.view(), inverses);
+    CopiedCellReverter copiedCells =
+        new CopiedCellReverter(edit, workspace.view(), workspace.tables(), inverses);
     applyInverses(inverses);
     copiedCells.updateCopies(operation -> applyOperation("", operation));
     copiedCells.reportOutdatedCopies();

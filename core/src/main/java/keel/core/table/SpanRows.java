@@ -83,6 +83,22 @@ public final class SpanRows {
     return Stream.of(MERGED, SPANNED_BY, INSERTED_IN).anyMatch(prefix -> hasPrefix(row, prefix));
   }
 
+  /** Returns the ids of the spans that the attributes of {@code row} name. */
+  public static List<String> listNamedSpans(NodeView row) {
+    List<String> spanIds = new ArrayList<>(0);
+    for (String name : row.attributes().keySet()) {
+      if (name.startsWith(INSERTED_IN) && !name.equals(INSERTED_IN_NONE)) {
+        spanIds.add(name.substring(INSERTED_IN.length()));
+      }
+      for (String prefix : List.of(MERGED, SPANNED_BY)) {
+        if (name.startsWith(prefix) && name.lastIndexOf('-') >= prefix.length()) {
+          spanIds.add(name.substring(prefix.length(), name.lastIndexOf('-')));
+        }
+      }
+    }
+    return spanIds;
+  }
+
   /** Returns a test for the attribute names by which a row names the span {@code spanId}. */
   public static Predicate<String> createNameFilter(String spanId) {
     String pinInfix = "-" + spanId + "-";

@@ -100,6 +100,7 @@ public final class TableSource {
 
   private int originalColumnCount;
   private int readRowCount;
+  private boolean hasCompleteRowInSpan;
 
   public TableSource(DocumentView document, Id id) {
     this(new TableNodes.OfDocument(document), id);
@@ -147,6 +148,11 @@ public final class TableSource {
         entry.isPinned,
         entry.isEmpty,
         spanRows.findCopyValue(SpanIds.COPY_COLUMNS));
+  }
+
+  /** Returns whether an unpinned span has displaced no entry of a row because that is complete. */
+  public boolean hasCompleteRowInSpan() {
+    return hasCompleteRowInSpan;
   }
 
   int getOriginalColumnCount() {
@@ -238,6 +244,7 @@ public final class TableSource {
             spanspecs.getOrDefault(node.attributes().get("spanname"), node.attributes());
         Integer named = numbers.get(span.getOrDefault("namest", span.get("colname")));
         int number = named != null ? named : lastNumber + 1;
+        hasCompleteRowInSpan |= isComplete && coveredUntil.getOrDefault(number, -1) >= rowIndex;
         while (named == null && !isComplete && coveredUntil.getOrDefault(number, -1) >= rowIndex) {
           number++;
         }

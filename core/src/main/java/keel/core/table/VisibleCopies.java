@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import keel.core.DocumentView;
 import keel.core.Id;
 import keel.core.NodeView;
@@ -15,8 +16,16 @@ public final class VisibleCopies {
   /** By row group and span id. */
   private final Map<Id, Map<String, List<Id>>> copiesByGroup = new HashMap<>(0);
 
+  private final Predicate<Id> mayHaveCopies;
+
   public VisibleCopies(DocumentView document) {
+    this(document, _ -> true);
+  }
+
+  /** Reads only the row groups that pass {@code mayHaveCopies}. */
+  public VisibleCopies(DocumentView document, Predicate<Id> mayHaveCopies) {
     this.document = document;
+    this.mayHaveCopies = mayHaveCopies;
   }
 
   public List<Id> listCopies(Id entryId) {
@@ -30,7 +39,7 @@ public final class VisibleCopies {
       return List.of();
     }
     return copiesByGroup
-        .computeIfAbsent(group, this::readCopies)
+        .computeIfAbsent(group, _ -> mayHaveCopies.test(group) ? readCopies(group) : Map.of())
         .getOrDefault(SpanIds.getSpanId(entry), List.of());
   }
 

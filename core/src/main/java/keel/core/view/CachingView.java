@@ -17,6 +17,8 @@ import keel.core.state.Node;
 import keel.core.state.NodeOutline;
 import keel.core.state.NodeSource;
 import keel.core.state.OrderKeys;
+import keel.core.state.PackedIds;
+import keel.core.tree.ChildLists;
 import keel.core.tree.Deletions;
 import keel.core.tree.Joins;
 import org.jspecify.annotations.Nullable;
@@ -181,7 +183,14 @@ public class CachingView extends StateView {
 
     @Override
     public int indexOf(@Nullable Object child) {
-      return child instanceof Id id ? parent.findChild(header.sites.pack(id)) : -1;
+      if (!(child instanceof Id id)) {
+        return -1;
+      }
+      long packedId = header.sites.pack(id);
+      return packedId == PackedIds.NONE
+              || (size() > Node.MAX_FLAT_CHILD_COUNT && nodes.findVisibleNode(packedId) == null)
+          ? -1
+          : ChildLists.findChild(nodes, parent, packedId);
     }
 
     @Override

@@ -1,7 +1,6 @@
 package keel.core.table.command;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +17,7 @@ import keel.core.table.SpanIds;
 import keel.core.table.SpanRows;
 import keel.core.table.TableAttributes;
 import keel.core.table.TableSource;
+import keel.core.view.CachingView;
 
 /**
  * Keeps the values of a table in their columns under operations that are no table commands. An
@@ -26,11 +26,12 @@ import keel.core.table.TableSource;
  */
 public final class EntryPinner {
   private final DocumentView document;
-  private final Map<Id, TablePins> tables = new HashMap<>(0);
+  private final TableReader<TablePins> tables;
 
   /** {@code document} shows the result of the edit's operations so far. */
-  public EntryPinner(DocumentView document) {
+  public EntryPinner(DocumentView document, TableSummaries summaries) {
     this.document = document;
+    tables = new TableReader<>(document, summaries, window -> new TablePins(window.source()));
   }
 
   /** Returns the pins that must precede {@code operation}; see {@link TablePlan#pins}. */
@@ -77,7 +78,8 @@ public final class EntryPinner {
         || !node.type().equals("row")
         || SpanRows.namesAnySpan(node)
         || !document.getNode(group).state().isVisible()
-        || !mayBeInRowSpan(document.getRestorableChildren(node.id()), group)) {
+        || !mayBeInRowSpan(document.getRestorableChildren(node.id()), group)
+        || !tables.mayHaveSpans(findTable(group))) {
       return List.of();
     }
     return new TablePins(new TableSource(document, findTable(group).id())).pinAllSpans();
@@ -165,11 +167,7 @@ public final class EntryPinner {
     if (group == null || !row.type().equals("row")) {
       return List.of();
     }
-    Id table = findTable(group).id();
-    if (readTable(table).findRow(id) < 0) { // This edit has added the row.
-      tables.remove(table);
-    }
-    TablePins pins = readTable(table);
+    TablePins pins = tables.readRow(row);
     int rowIndex = pins.findRow(id);
     List<Operation> operations =
         new ArrayList<>(rowIndex < 0 ? List.of() : pins.pinSpans(rowIndex));
@@ -188,20 +186,16 @@ public final class EntryPinner {
         : List.of();
   }
 
-  private TablePins readTable(Id table) {
-    return tables.computeIfAbsent(table, _ -> new TablePins(new TableSource(document, table)));
-  }
-
   private NodeView findTable(Id id) {
     return TableSource.findTable(document, id);
   }
 
   /** Returns no children of a deleted {@code parent}, which may be archived. */
-  private List<Id> listChildrenFrom(Id parent, Position position) {
+  List<Id> listChildrenFrom(Id parent, Position position) {
     if (position instanceof Position.Last || !document.getNode(parent).state().isVisible()) {
       return List.of();
     }
-    List<Id> children = document.getChildren(parent);
+    List<Id> children = new CachingView(document).getChildren(parent);
     return position instanceof Position.After(Id sibling)
         ? children.subList(children.indexOf(sibling) + 1, children.size())
         : children;

@@ -1,21 +1,20 @@
 package keel.core.table.command;
 
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
-import java.util.Set;
 import keel.core.DocumentView;
 import keel.core.Id;
 import keel.core.NodeView;
 import keel.core.Operation;
 import keel.core.table.Grid;
+import keel.core.table.GridBuilder;
 import keel.core.table.SpanRows;
-import keel.core.table.TableSource;
+import keel.core.view.CachingView;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the value of a merged cell in each of its rows when moves or splits separate those rows. An
@@ -23,14 +22,20 @@ import keel.core.table.TableSource;
  */
 public final class SpanDivider {
   private final DocumentView document;
-  private final Set<Id> recordedTables = new HashSet<>(0);
+  private final TableSummaries summaries;
+  private final EntryPinner pinner;
+
+  /** Records the spans of each window that it reads. Null until an operation affects a span. */
+  private @Nullable TableReader<TableWindow> recorder;
 
   /** By entry, the rows that it covered before the recorded operations. */
   private final Map<Id, List<Id>> rowsByEntry = new LinkedHashMap<>(0);
 
   /** {@code document} shows the result of the edit's operations so far. */
-  public SpanDivider(DocumentView document) {
+  public SpanDivider(DocumentView document, TableSummaries summaries) {
     this.document = document;
+    this.summaries = summaries;
+    pinner = new EntryPinner(document, summaries);
   }
 
   /**
@@ -44,24 +49,34 @@ public final class SpanDivider {
   /** Call it before {@code operation}, and after its pins. */
   public void recordSpans(Operation operation) {
     switch (operation) {
-      case Operation.Move move when new EntryPinner(document).affectsPinnedSpan(move) -> {
-        recordSpans(
-            Objects.requireNonNullElse(document.getNode(move.node()).parent(), move.parent()));
-        recordSpans(move.parent());
+      case Operation.Move move when recorder != null || pinner.affectsPinnedSpan(move) -> {
+        recordSpans(move.node());
+        pinner.listChildrenFrom(move.parent(), move.position()).stream()
+            .map(document::getNode)
+            .filter(node -> node.type().equals("row"))
+            .limit(1)
+            .forEach(row -> recordSpans(row.id()));
       }
-      case Operation.Split split when SpanRows.namesAnySpan(document.getNode(split.at())) ->
-          recordSpans(split.node());
+      case Operation.Split split
+          when recorder != null || SpanRows.namesAnySpan(document.getNode(split.at())) ->
+          recordSpans(split.at());
       default -> {}
     }
   }
 
-  private void recordSpans(Id group) {
-    NodeView table = TableSource.findTable(document, group);
-    if (!table.state().isVisible() || !recordedTables.add(table.id())) {
-      return;
+  private void recordSpans(Id id) {
+    if (recorder == null) {
+      recorder = new TableReader<>(document, summaries, this::recordWindow);
     }
-    List<Grid.Row> rows = Grid.read(document, table.id()).rows();
-    for (int rowIndex = 0; rowIndex < rows.size(); rowIndex++) {
+    NodeView node = document.getNode(id);
+    if (node.parent() != null && node.type().equals("row") && node.state().isVisible()) {
+      var _ = recorder.readRow(node);
+    }
+  }
+
+  private TableWindow recordWindow(TableWindow window) {
+    List<Grid.Row> rows = new GridBuilder(window.source()).build().rows();
+    for (int rowIndex = window.from(); rowIndex < window.to(); rowIndex++) {
       for (Grid.Cell cell : rows.get(rowIndex).cells()) {
         if (cell.rowSpan() > 1) {
           rowsByEntry.putIfAbsent(
@@ -72,22 +87,21 @@ public final class SpanDivider {
         }
       }
     }
+    return window;
   }
 
   /** Returns the changes for the recorded spans that have lost a row, and discards the records. */
   public List<Operation> takeChanges() {
-    if (recordedTables.isEmpty()) {
+    if (recorder == null) {
       return List.of();
     }
     List<Operation> changes = new ArrayList<>();
-    Map<Id, TablePlanner> planners = new HashMap<>();
+    TableReader<TablePlanner> planners =
+        new TableReader<>(
+            document, summaries, window -> new TablePlanner(window.source(), new Random(0)));
     rowsByEntry.forEach(
         (entry, rows) -> {
-          Id group = Objects.requireNonNull(document.getNode(rows.getFirst()).parent());
-          TablePlanner planner =
-              planners.computeIfAbsent(
-                  TableSource.findTable(document, group).id(),
-                  table -> new TablePlanner(document, table, new Random(0)));
+          TablePlanner planner = planners.readRow(document.getNode(rows.getFirst()));
           changes.addAll(
               planner.planDivideCell(
                   entry,
@@ -95,7 +109,7 @@ public final class SpanDivider {
                   covered -> covered.containsAll(rows),
                   () -> listRunStarts(rows)));
         });
-    recordedTables.clear();
+    recorder = null;
     rowsByEntry.clear();
     return changes;
   }
@@ -105,7 +119,8 @@ public final class SpanDivider {
     List<Id> starts = new ArrayList<>(rows.subList(0, 1));
     for (Id row : rows.subList(1, rows.size())) {
       List<Id> siblings =
-          document.getChildren(Objects.requireNonNull(document.getNode(row).parent()));
+          new CachingView(document)
+              .getChildren(Objects.requireNonNull(document.getNode(row).parent()));
       int index = siblings.indexOf(row);
       if (index < 1 || !rows.contains(siblings.get(index - 1))) {
         starts.add(row);

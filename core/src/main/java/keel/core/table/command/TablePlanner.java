@@ -53,7 +53,11 @@ public final class TablePlanner {
 
   /** Reads the plain table or CALS {@code tgroup} with the id {@code table}. */
   public TablePlanner(DocumentView document, Id table, RandomGenerator random) {
-    source = new TableSource(document, table);
+    this(new TableSource(document, table), random);
+  }
+
+  TablePlanner(TableSource source, RandomGenerator random) {
+    this.source = source;
     GridBuilder builder = new GridBuilder(source);
     grid = builder.build();
     hiddenColumns = builder.hiddenColumns;
