@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import keel.core.MergeRules;
 import keel.core.state.Boundaries;
 import keel.core.state.Entry;
@@ -41,6 +42,9 @@ final class FamilyVersions {
 
   /** The heads that have seen any merge remove the content of {@code tombstone}. */
   private record Hiding(Entry.Tombstone tombstone, BitSet viewers) {}
+
+  /** With fewer tombstones and merges, reading all costs less than {@link DisputedCharacters}. */
+  private static final int MIN_FILTERED_COUNT = 8;
 
   final Node family;
   final List<Gap> gaps = new ArrayList<>();
@@ -200,20 +204,29 @@ final class FamilyVersions {
 
   /** The merges that have hidden the same run count as one change, as N peers may store N runs. */
   private List<Removal> listRemovals() {
+    List<Entry.Tombstone> tombstones = family.getList(EntryKind.TOMBSTONE);
+    List<Entry.TextMerge> merges = family.getList(EntryKind.TEXT_MERGE);
+    Predicate<Entry.Tombstone> mayMatter =
+        tombstones.size() + merges.size() < MIN_FILTERED_COUNT
+            ? _ -> true
+            : findDisputedCharacters(tombstones, merges)::mayOverlap;
     List<Removal> removals = new ArrayList<>();
-    for (Entry.Tombstone tombstone : family.<Entry.Tombstone>getList(EntryKind.TOMBSTONE)) {
-      if (!tombstone.endsJoin()) {
+    for (Entry.Tombstone tombstone : tombstones) {
+      if (mayMatter.test(tombstone) && !tombstone.endsJoin()) {
         removals.add(new Removal(tombstone, getChange(tombstone.id())));
       }
     }
     Map<Entry.Tombstone.Content, Hiding> hidings = new LinkedHashMap<>();
-    for (Entry.TextMerge merge : family.<Entry.TextMerge>getList(EntryKind.TEXT_MERGE)) {
-      BitSet viewers = getChange(merge.id()).getViewers(heads.size());
+    for (Entry.TextMerge merge : merges) {
+      BitSet viewers = null;
       for (Entry.Tombstone tombstone : merge.tombstones()) {
-        hidings
-            .computeIfAbsent(tombstone.getContent(), _ -> new Hiding(tombstone, new BitSet()))
-            .viewers
-            .or(viewers);
+        if (mayMatter.test(tombstone)) {
+          viewers = viewers == null ? getChange(merge.id()).getViewers(heads.size()) : viewers;
+          hidings
+              .computeIfAbsent(tombstone.getContent(), _ -> new Hiding(tombstone, new BitSet()))
+              .viewers
+              .or(viewers);
+        }
       }
     }
     for (Hiding hiding : hidings.values()) {
@@ -221,6 +234,25 @@ final class FamilyVersions {
       removals.add(new Removal(hiding.tombstone, new Change(hiding.tombstone.id(), seenBy, false)));
     }
     return removals;
+  }
+
+  /**
+   * The latest come first, as one that all heads have seen settles the earlier ones of its site.
+   */
+  private DisputedCharacters findDisputedCharacters(
+      List<Entry.Tombstone> tombstones, List<Entry.TextMerge> merges) {
+    DisputedCharacters disputed = new DisputedCharacters();
+    for (Entry.Tombstone tombstone : tombstones.reversed()) {
+      if (!getChange(tombstone.id()).isCommon()) {
+        disputed.addTombstone(tombstone);
+      }
+    }
+    for (Entry.TextMerge merge : merges.reversed()) {
+      if (!getChange(merge.id()).isCommon()) {
+        merge.tombstones().forEach(disputed::addTombstone);
+      }
+    }
+    return disputed;
   }
 
   private static boolean overlapsAny(Run run, List<Run> others) {
@@ -241,6 +273,9 @@ final class FamilyVersions {
       for (int index = 0; index < keyCount; index++) {
         addRemoval(tombstone, index, index + 1, getChange(tombstone.getRemovalId(index)));
       }
+    }
+    if (!family.hasKind(EntryKind.TEXT_GAP)) {
+      return;
     }
     for (Entry.TextGap gap : gapIndex.listOverlapping(tombstone.key(), tombstone.getLastKey())) {
       addPrunedRemovals(tombstone, keyCount, gap);

@@ -126,13 +126,16 @@ final class TextHeads implements Heads {
       return;
     }
     JoinPeriods all = new JoinPeriods(family);
+    Long2ObjectMap<List<Entry.Join>> candidatesByMember = new Long2ObjectOpenHashMap<>();
     for (Entry.Join join : family.<Entry.Join>getList(EntryKind.JOIN)) {
       long markerId = join.markerId();
       List<JoinPeriods.Period> periods = all.listPeriods(markerId);
       if (periods.isEmpty() || periodsByJoin.put(markerId, periods) != null) {
         continue;
       }
-      List<Entry.Join> candidates = joins.listCandidates(nodes.getNode(join.member()));
+      List<Entry.Join> candidates =
+          candidatesByMember.computeIfAbsent(
+              join.member(), _ -> joins.listCandidates(nodes.getNode(join.member())));
       if (candidates.isEmpty()) {
         periods.stream()
             .filter(period -> period.ends().isEmpty())

@@ -59,6 +59,9 @@ public final class Node {
   /** The last merge of this family's text heads, which its reader validates; not stored. */
   public @Nullable Object lastTextMerge;
 
+  /** The index of this family's joins, until those or its boundaries change; not stored. */
+  public @Nullable Object joinIndex;
+
   /** Scratch space of one traversal; not stored. */
   public int visitStamp;
 
@@ -166,6 +169,7 @@ public final class Node {
     childBoundaries = source.childBoundaries;
     textBoundaries = source.textBoundaries;
     lastTextMerge = source.lastTextMerge;
+    joinIndex = source.joinIndex;
     text = source.text;
     placement = source.placement;
     knownParent = null;
@@ -283,6 +287,9 @@ public final class Node {
 
   private void discardDerivedLists(EntryKind changedKind) {
     mergedEntries = null;
+    if (changedKind == EntryKind.JOIN || changedKind.isBoundary()) {
+      joinIndex = null;
+    }
     if (changedKind.isBoundary()) {
       childBoundaries = null;
       textBoundaries = null;

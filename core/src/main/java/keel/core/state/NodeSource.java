@@ -3,6 +3,7 @@ package keel.core.state;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import keel.core.ArchiveUnavailableException;
@@ -21,6 +22,8 @@ public abstract class NodeSource {
   public final SiteTable sites;
 
   private final Long2ObjectLinkedOpenHashMap<Object> derivedTexts =
+      new Long2ObjectLinkedOpenHashMap<>(1);
+  private final Long2ObjectLinkedOpenHashMap<List<Node>> derivedMembers =
       new Long2ObjectLinkedOpenHashMap<>(1);
   private Long2LongMap textHosts = new Long2LongOpenHashMap(0);
   private long derivedVersion;
@@ -94,6 +97,22 @@ public abstract class NodeSource {
     return derived;
   }
 
+  /** As {@link #deriveText}, for the nodes whose text {@code host} shows. */
+  public final List<Node> deriveMembers(long host, Supplier<List<Node>> derivation) {
+    boolean isStable = discardOutdatedCaches();
+    List<Node> members = derivedMembers.getAndMoveToLast(host);
+    if (members == null) {
+      members = derivation.get();
+      if (isStable && members.size() > 1) {
+        derivedMembers.put(host, members);
+      }
+      if (derivedMembers.size() > MAX_DERIVED_TEXT_COUNT) {
+        derivedMembers.removeFirst();
+      }
+    }
+    return members;
+  }
+
   /** Returns a cache of the node that shows each joined node's text, valid for this state. */
   public final Long2LongMap getTextHosts() {
     return discardOutdatedCaches() ? textHosts : new Long2LongOpenHashMap(0);
@@ -104,6 +123,7 @@ public abstract class NodeSource {
     long version = getStateVersion();
     if (version != derivedVersion) {
       derivedTexts.clear();
+      derivedMembers.clear();
       if (!textHosts.isEmpty()) {
         textHosts = new Long2LongOpenHashMap(0);
       }

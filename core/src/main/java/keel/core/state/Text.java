@@ -118,6 +118,11 @@ public abstract sealed class Text permits FlatText, TreeText {
   /** Returns an equal text in which {@link #findPiece} takes at most logarithmic time. */
   public abstract Text toIndexed();
 
+  /** Returns an equal text that is quick to read and slice, in linear time. */
+  public final Text toFlat() {
+    return this instanceof FlatText ? this : new FlatText(getCharacters(), getRuns());
+  }
+
   /** Returns the {@link String#hashCode} of the characters. */
   public abstract int hashCharacters();
 

@@ -63,8 +63,12 @@ record SentenceBoundaries(List<Cell> cells, List<Branch> branches) {
 
   /** Elided text has no keys, so the space nearest to it bounds a conflict. */
   private boolean isBesideElidedText(int index) {
-    return cells.subList(Math.max(0, index - 2), Math.min(cells.size(), index + 3)).stream()
-        .anyMatch(cell -> cell.kind == Cell.Kind.ELIDED);
+    for (int other = Math.max(0, index - 2); other < Math.min(cells.size(), index + 3); other++) {
+      if (cells.get(other).kind == Cell.Kind.ELIDED) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns the word of {@code branch} beside the index {@code space} in its paragraph, if any. */

@@ -22,6 +22,7 @@ record SideExtender(List<Cell> cells, List<Hunk> hunks, Heads heads, SiteTable s
   private static final int MAX_ENTRY_COUNT = 8;
 
   void extendSides(Node family, Patch patch) {
+    SideIndex index = null;
     for (TextSides entry :
         family.<TextSides>getList(EntryKind.TEXT_SIDE).stream()
             .filter(each -> !each.isClosed() && each.upperFamily() == family.id)
@@ -29,7 +30,8 @@ record SideExtender(List<Cell> cells, List<Hunk> hunks, Heads heads, SiteTable s
             .limit(MAX_ENTRY_COUNT)
             .toList()) {
       BitSet viewers = heads.getChange(family, entry.id()).getViewers(heads.size());
-      TextSides open = entry.withSides(new SideIndex(family).listOpenSides(entry));
+      index = index == null ? new SideIndex(family) : index;
+      TextSides open = entry.withSides(index.listOpenSides(entry));
       TextSides extended = extendEntry(family, open, viewers);
       if (!extended.sides().equals(open.sides())
           && patch.removedEntries().stream().noneMatch(item -> item.content().id() == entry.id())) {

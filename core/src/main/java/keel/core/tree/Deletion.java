@@ -30,7 +30,12 @@ public record Deletion(Node node, List<Entry.DeleteMarker> markers) {
   }
 
   public boolean hasMarker(long markerId) {
-    return markers.stream().anyMatch(marker -> marker.id() == markerId);
+    for (int index = 0; index < markers.size(); index++) {
+      if (markers.get(index).id() == markerId) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**

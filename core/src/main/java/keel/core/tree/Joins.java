@@ -132,6 +132,12 @@ public final class Joins {
 
   /** Returns {@code node}, and in preorder the nodes that are joined to it. */
   public List<Node> listMembers(Node node) {
+    List<Node> members = new ArrayList<>(nodes.deriveMembers(node.id, () -> findMembers(node)));
+    members.set(0, node); // It may be another copy of the node than at the first call.
+    return members;
+  }
+
+  private List<Node> findMembers(Node node) {
     List<Node> members = new ArrayList<>();
     for (List<Node> stack = new ArrayList<>(List.of(node)); !stack.isEmpty(); ) {
       Node member = stack.removeLast();
@@ -189,7 +195,7 @@ public final class Joins {
 
   /** Spares a later look-up of {@code family}. */
   public void addFamily(Node family) {
-    indexes.put(family.id, new JoinIndex(family));
+    indexes.put(family.id, JoinIndex.of(family));
   }
 
   /** Returns the joins of {@code member} that could be in effect; the last one is. */
@@ -203,11 +209,18 @@ public final class Joins {
     if (member.state.isVisible() || !deletion.isInEffect()) {
       return List.of();
     }
-    List<Entry.Join> joins = new ArrayList<>(getIndex(member.textFamily).listJoinsOf(member.id));
-    joins.removeIf(join -> !deletion.hasMarker(join.markerId()));
-    return deletion.markers().stream().allMatch(marker -> namesMarker(joins, marker))
-        ? joins
-        : List.of();
+    List<Entry.Join> joins = new ArrayList<>(1);
+    for (Entry.Join join : getIndex(member.textFamily).listJoinsOf(member.id)) {
+      if (deletion.hasMarker(join.markerId())) {
+        joins.add(join);
+      }
+    }
+    for (Entry.DeleteMarker marker : deletion.markers()) {
+      if (!namesMarker(joins, marker)) {
+        return List.of();
+      }
+    }
+    return joins;
   }
 
   /** Returns whether {@code marker} deletes {@code node} for a join. */
@@ -216,7 +229,12 @@ public final class Joins {
   }
 
   private static boolean namesMarker(List<Entry.Join> joins, Entry.DeleteMarker marker) {
-    return joins.stream().anyMatch(join -> join.markerId() == marker.id());
+    for (Entry.Join join : joins) {
+      if (join.markerId() == marker.id()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**
@@ -236,12 +254,10 @@ public final class Joins {
   /** Returns the nodes that are joined directly to {@code target}, in their former order. */
   public List<Node> listJoinedTo(long family, long target) {
     List<Node> joined = new ArrayList<>(1);
-    for (Entry.Join join : getIndex(family).listJoinsTo(target)) {
-      Node member = nodes.getNode(join.member());
+    for (List<Entry.Join> joins : getIndex(family).groupJoinsTo(target)) {
+      Node member = nodes.getNode(joins.getFirst().member());
       Entry.Join effective = findJoin(member);
-      if (effective != null
-          && hasSameTarget(effective, join)
-          && joined.stream().noneMatch(other -> other.id == member.id)) {
+      if (effective != null && joins.stream().anyMatch(join -> hasSameTarget(effective, join))) {
         joined.add(member);
       }
     }
@@ -273,7 +289,7 @@ public final class Joins {
   }
 
   public JoinIndex getIndex(long family) {
-    return indexes.computeIfAbsent(family, _ -> new JoinIndex(nodes.getNode(family)));
+    return indexes.computeIfAbsent(family, _ -> JoinIndex.of(nodes.getNode(family)));
   }
 
   private static boolean mayBeJoined(NodeSource nodes, Node member) {

@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The part of a family's text that belongs to one member, as indexes into the family's text. */
 public record TextSlice(Node family, KeyRange range, int start, int end) {
+  /** Finding a mark in a long text costs about as much as copying this many characters. */
+  private static final int CHARACTERS_PER_SEARCH = 256;
+
   public static TextSlice of(NodeSource nodes, Node member) {
     return of(nodes.getTextFamily(member), member.id, nodes.sites);
   }
@@ -72,20 +75,27 @@ public record TextSlice(Node family, KeyRange range, int start, int end) {
     if (!family.hasKind(EntryKind.MARK)) {
       return List.of();
     }
+    List<Entry.Markup> markups = family.getList(EntryKind.MARK);
+    boolean isDense = (long) markups.size() * CHARACTERS_PER_SEARCH > family.text.length();
+    Text text = isDense && length() == family.text.length() ? family.text.toFlat() : family.text;
+    int firstSite = PackedIds.getSiteIndex(markups.getFirst().id());
+    boolean hasOneSite =
+        markups.stream().allMatch(markup -> PackedIds.getSiteIndex(markup.id()) == firstSite);
     List<Mark> marks = new ArrayList<>();
     Map<Mark, Integer> siteIndexes = new HashMap<>();
-    for (Entry.Markup markup : family.<Entry.Markup>getList(EntryKind.MARK)) {
+    for (Entry.Markup markup : markups) {
       if ((range.lower() != null && OrderKeys.compare(markup.last(), range.lower(), sites) < 0)
           || (range.upper() != null
               && OrderKeys.compare(markup.first(), range.upper(), sites) > 0)) {
         continue;
       }
-      int from = Math.max(start, family.text.getRank(markup.first(), sites));
-      int to = Math.min(end, family.text.getRankAfter(markup.last(), sites));
+      int from = Math.max(start, text.getRank(markup.first(), sites));
+      int to = Math.min(end, text.getRankAfter(markup.last(), sites));
       Mark mark = new Mark(from - start, to - start, markup.type(), markup.attributes());
       int siteIndex = PackedIds.getSiteIndex(markup.id());
       // Equal marks from two sites are one change made twice; from one site, they are nested.
-      if (from < to && siteIndexes.computeIfAbsent(mark, _ -> siteIndex) == siteIndex) {
+      if (from < to
+          && (hasOneSite || siteIndexes.computeIfAbsent(mark, _ -> siteIndex) == siteIndex)) {
         marks.add(mark);
       }
     }

@@ -173,17 +173,25 @@ final class Tombstones {
     int firstRecent = getNextMergeGeneration(family) - RECENT_MERGE_GENERATION_COUNT;
     List<Entry.TextMerge> older = new ArrayList<>(family.getList(EntryKind.TEXT_MERGE));
     older.removeIf(merge -> merge.generation() >= firstRecent);
+    if (older.stream().mapToLong(Tombstones::getMergeWeight).sum() <= threshold) {
+      return List.of();
+    }
     older.sort(Comparator.comparingInt(merge -> -merge.generation()));
     long weight = 0;
     int keptCount = 0;
     for (Entry.TextMerge merge : older) {
-      weight += TOMBSTONE_WEIGHT;
-      for (Entry.Tombstone tombstone : merge.tombstones()) {
-        weight += CONTINUATION_WEIGHT + getCharacterWeight(tombstone.characters().length());
-      }
+      weight += getMergeWeight(merge);
       keptCount += weight <= maxWeight / 4 * 3L ? 1 : 0;
     }
-    return weight > threshold ? older.subList(keptCount, older.size()) : List.of();
+    return older.subList(keptCount, older.size());
+  }
+
+  private static long getMergeWeight(Entry.TextMerge merge) {
+    long weight = TOMBSTONE_WEIGHT;
+    for (Entry.Tombstone tombstone : merge.tombstones()) {
+      weight += CONTINUATION_WEIGHT + getCharacterWeight(tombstone.characters().length());
+    }
+    return weight;
   }
 
   /**

@@ -26,6 +26,7 @@ import keel.core.text.MarkChange;
 import keel.core.text.MarkResizes;
 import keel.core.text.Marks;
 import keel.core.text.Markups;
+import keel.core.text.RangeIndex;
 import keel.core.text.Words;
 import keel.core.tree.TextSlice;
 
@@ -50,6 +51,12 @@ public record MarkSnapshot(EditContext edit, Text text, List<Markup> marks) {
     }
     // A stored merge, or a change of a wider range, can also add or remove a recorded mark.
     List<MarkChange> changes = MarkChange.listAll(family);
+    RangeIndex<Markup> present =
+        new RangeIndex<>(
+            changes.isEmpty() ? List.of() : family.getList(EntryKind.MARK),
+            Markup::first,
+            Markup::last,
+            edit.sites);
     for (Markup markup : MarkChange.listDistinctMarks(changes)) {
       List<MarkChange> covering =
           changes.stream().filter(each -> each.coversMark(markup, edit.sites)).toList();
@@ -58,8 +65,8 @@ public record MarkSnapshot(EditContext edit, Text text, List<Markup> marks) {
               .filter(each -> each.generation() == covering.getLast().generation())
               .toList();
       boolean isPresent =
-          family.<Markup>getList(EntryKind.MARK).stream()
-              .anyMatch(other -> Markups.shareRange(other, markup, edit.sites));
+          present.listOverlapping(markup.first(), markup.last()).stream()
+              .anyMatch(other -> Markups.haveSameFormat(other, markup));
       // Concurrent undos of equal additions record no removal, so a new number records its mark.
       if (Markups.countCharacters(markup, family.text, edit.sites) > 0
           && (latest.stream().anyMatch(each -> each.isAddition() != isPresent)

@@ -79,11 +79,7 @@ public final class OrderRecorder {
       OrderRecorder recorder =
           new OrderRecorder(
               edit, operations.stream().anyMatch(Operation.Resolve.class::isInstance));
-      recorder.addDrafts(
-          changed.stream()
-              .filter(recorder::isPositioned)
-              .flatMap(recorder::streamWithReturnedChildren)
-              .toList());
+      recorder.addReorderings(edit.nodes.queryFrozen(() -> recorder.addDrafts(changed)));
       recorder.writeEntries();
     }
   }
@@ -101,7 +97,13 @@ public final class OrderRecorder {
     return former == null ? node.isNew() : former.state.isVisible() != node.state.isVisible();
   }
 
-  private void addDrafts(List<Node> positioned) {
+  /** Changes no state, and returns the positioned nodes. */
+  private List<Node> addDrafts(List<Node> changed) {
+    List<Node> positioned =
+        changed.stream()
+            .filter(this::isPositioned)
+            .flatMap(this::streamWithReturnedChildren)
+            .toList();
     for (Node node : positioned) {
       Node holder = nodes.resolveUndonePart(node);
       if (Joins.isShown(nodes, holder.id)) {
@@ -112,6 +114,10 @@ public final class OrderRecorder {
             isReordering || hasChosenPosition(node) || (wasShown(node) && hasPassedNode(node));
       }
     }
+    return positioned;
+  }
+
+  private void addReorderings(List<Node> positioned) {
     Node followedPart = findFollowedPart(positioned);
     if (followedPart != null) {
       withdrawReordering(followedPart);
@@ -279,11 +285,16 @@ public final class OrderRecorder {
       return;
     }
     draft.anchors.addAll(LongList.of(endId, second.id));
+    LongSet visitedIds = new LongOpenHashSet();
     for (Node member : List.of(first, second)) {
-      for (Node carrier : AnchorPair.listCarriers(nodes, nodes.getNode(member.id))) {
+      // Outermost first, as a host lists the members of each of its members.
+      for (Node carrier : AnchorPair.listCarriers(nodes, nodes.getNode(member.id)).reversed()) {
         seenIds.addAll(OrderDetector.listMoveIds(nodes, carrier));
-        for (Node joined : Joins.listMembers(nodes, carrier)) {
-          OrderDetector.listEntries(joined).forEach(order -> seenIds.add(order.id()));
+        if (!visitedIds.contains(carrier.id)) {
+          for (Node joined : Joins.listMembers(nodes, carrier)) {
+            visitedIds.add(joined.id);
+            OrderDetector.listEntries(joined).forEach(order -> seenIds.add(order.id()));
+          }
         }
       }
     }
