@@ -10,8 +10,16 @@ public final class FixedVersion implements Version {
 
   /** Collects the highest counter of each site, for one version. */
   public static final class Builder implements SiteConsumer {
-    private final Long2IntMap counters = new Long2IntOpenHashMap();
+    private final Long2IntMap counters;
     private long digest;
+
+    public Builder() {
+      counters = new Long2IntOpenHashMap();
+    }
+
+    public Builder(int expectedSiteCount) {
+      counters = new Long2IntOpenHashMap(expectedSiteCount);
+    }
 
     @Override
     public void accept(long site, int counter) {
@@ -36,7 +44,7 @@ public final class FixedVersion implements Version {
   }
 
   public static FixedVersion copyOf(Version version) {
-    Builder builder = new Builder();
+    Builder builder = new Builder(version.countSites());
     version.forEachSite(builder);
     return builder.build();
   }

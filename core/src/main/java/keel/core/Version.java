@@ -13,8 +13,21 @@ public interface Version {
   /** Visits each site whose counter is positive, in no defined order. */
   void forEachSite(SiteConsumer consumer);
 
-  /** Returns the sum of {@link #hashComponent} over all sites, in constant time. */
+  /**
+   * Returns the sum of {@link #hashComponent} over all sites. A document's version takes constant
+   * time.
+   */
   long getDigest();
+
+  /**
+   * Returns the number of sites. A hash table that grows while it is filled in the order of a
+   * larger one takes quadratic time, so each copy reserves this capacity.
+   */
+  default int countSites() {
+    int[] siteCount = {0};
+    forEachSite((_, _) -> siteCount[0]++);
+    return siteCount[0];
+  }
 
   /** Returns whether the edit that created {@code id} is in this version. */
   default boolean contains(Id id) {

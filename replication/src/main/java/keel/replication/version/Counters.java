@@ -20,14 +20,15 @@ public final class Counters implements Version {
   }
 
   public static Counters copyOf(Version version) {
-    Counters copy = new Counters();
+    Counters copy = new Counters(version.countSites());
     version.forEachSite(copy::raiseCounter);
     return copy;
   }
 
   public static Counters readFrom(ByteReader reader) {
-    Counters result = new Counters();
-    for (int count = reader.readCount(); count > 0; count--) {
+    int siteCount = reader.readCount();
+    Counters result = new Counters(siteCount);
+    for (int count = siteCount; count > 0; count--) {
       result.setCounter(reader.readLong(), reader.readInt(Edit.MAX_COUNTER));
     }
     return result;

@@ -14,8 +14,11 @@ public final class EditRanges {
 
   /** Returns the edits of {@code offered} that {@code held} lacks; it names only their sites. */
   public static EditRange subtract(Version offered, Version... held) {
-    Counters from = new Counters();
-    Counters to = new Counters();
+    int[] siteCount = {0};
+    offered.forEachSite(
+        (site, counter) -> siteCount[0] += counter > Counters.findMaxCounter(site, held) ? 1 : 0);
+    Counters from = new Counters(siteCount[0]);
+    Counters to = new Counters(siteCount[0]);
     offered.forEachSite(
         (site, counter) -> {
           int heldCounter = Counters.findMaxCounter(site, held);
@@ -67,9 +70,10 @@ public final class EditRanges {
   }
 
   public static EditRange readRange(ByteReader reader) {
-    Counters from = new Counters();
-    Counters to = new Counters();
-    for (int count = reader.readCount(); count > 0; count--) {
+    int siteCount = reader.readCount();
+    Counters from = new Counters(siteCount);
+    Counters to = new Counters(siteCount);
+    for (int count = siteCount; count > 0; count--) {
       long site = reader.readLong();
       from.setCounter(site, reader.readInt(Edit.MAX_COUNTER));
       to.setCounter(site, reader.readInt(Edit.MAX_COUNTER));

@@ -1,14 +1,19 @@
 package keel.storage.archive;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import keel.core.Edit;
+import keel.core.EditRange;
 import keel.core.FixedVersion;
 import keel.core.HistoryPart;
 import keel.core.codec.EncodedComposition;
@@ -27,8 +32,10 @@ import keel.storage.log.LogIndex;
 import keel.storage.log.LogMirror;
 import keel.storage.segment.EditSegment;
 import keel.storage.segment.EditSegment.Position;
+import keel.storage.segment.EncodedRanges;
 import keel.storage.segment.SiteRanges;
 import keel.storage.task.Tasks;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The sealed logs and archive segments in causal order, and the gaps between them. Every edit of
@@ -46,6 +53,15 @@ public final class EditHistory {
   private final List<Checkpoint.Gap> gaps = new ArrayList<>();
   private final KeptCompositions compositions;
   private int countAfterMerge;
+
+  /** The views that {@link #listGapRanges} has last returned, by the identity of a gap's bytes. */
+  private Map<byte[], EditRange> gapRanges = Map.of();
+
+  /** Null unless the latest write of a gap's part has succeeded, and left the gap open. */
+  private @Nullable FilledPrefix filledPrefix;
+
+  /** {@code edits} are all that precede {@code gap}. One worker at a time uses them. */
+  private record FilledPrefix(Checkpoint.Gap gap, SiteRanges edits) {}
 
   public EditHistory(Disk disk) {
     this.disk = disk;
@@ -104,6 +120,18 @@ public final class EditHistory {
 
   public List<Checkpoint.Gap> listGaps() {
     return new ArrayList<>(gaps);
+  }
+
+  /** Returns the edits of each gap, without decoding them. */
+  public List<EditRange> listGapRanges() {
+    IdentityHashMap<byte[], EditRange> current = new IdentityHashMap<>();
+    for (Checkpoint.Gap gap : gaps) {
+      EditRange range = gapRanges.get(gap.ranges());
+      current.put(
+          gap.ranges(), range != null ? range : new EncodedRanges(gap.ranges()).toEditRange());
+    }
+    gapRanges = current;
+    return gaps.stream().map(gap -> Objects.requireNonNull(current.get(gap.ranges()))).toList();
   }
 
   /** Returns {@code openGaps} and the empty gaps that a checkpoint stores with them, in order. */
@@ -256,8 +284,10 @@ public final class EditHistory {
   /** Archives the edits that come next in a gap, and skips others. Calls must not overlap. */
   public CompletableFuture<Void> fillGap(
       StorageEnvironment environment, Checkpoint checkpoint, List<Edit> edits) {
+    LongSet sites = new LongOpenHashSet();
+    edits.forEach(edit -> sites.add(edit.site()));
     for (int index = 0; index < gaps.size(); index++) {
-      SiteRanges ranges = SiteRanges.decode(gaps.get(index).ranges());
+      SiteRanges ranges = new EncodedRanges(gaps.get(index).ranges()).selectSites(sites::contains);
       List<Edit> accepted = new ArrayList<>();
       for (Edit edit : edits) {
         if (ranges.contains(edit)) {
@@ -268,7 +298,7 @@ public final class EditHistory {
         }
       }
       if (!accepted.isEmpty()) {
-        return writeGapPart(environment, checkpoint, index, accepted, ranges)
+        return writeGapPart(environment, checkpoint, index, accepted)
             .thenCompose(_ -> mergeSegmentsIfDue(environment))
             .thenCompose(_ -> fillGap(environment, checkpoint, edits));
       }
@@ -329,28 +359,37 @@ public final class EditHistory {
   }
 
   private CompletableFuture<Void> writeGapPart(
-      StorageEnvironment environment,
-      Checkpoint checkpoint,
-      int gapIndex,
-      List<Edit> edits,
-      SiteRanges rest) {
+      StorageEnvironment environment, Checkpoint checkpoint, int gapIndex, List<Edit> edits) {
     Checkpoint.Gap gap = gaps.get(gapIndex);
     ArchiveSegment segment =
         ArchiveSegment.forEdits(new Position(gap.sequence(), findPreviousPart(gap) + 1), edits);
-    Failures.IoSupplier<SiteRanges> predecessors = planPredecessors(checkpoint, segment.first());
-    return Tasks.runOnWorker(
+    FilledPrefix previous = filledPrefix;
+    filledPrefix = null;
+    Failures.IoSupplier<SiteRanges> predecessors =
+        previous != null && previous.gap.equals(gap)
+            ? previous::edits
+            : planPredecessors(checkpoint, segment.first());
+    return Tasks.callOnWorker(
             environment,
             () -> {
               deleteFailedAttempts(segment);
-              segment.writeEdits(disk, edits, predecessors.get());
+              SiteRanges prefix = predecessors.get();
+              segment.writeEdits(disk, edits, prefix);
+              SiteRanges added = new SiteRanges();
+              edits.forEach(added::addEdit);
+              added.forEachRange(prefix::addRange);
+              byte[] rest = new EncodedRanges(gap.ranges()).encodeWithoutPrefixes(added);
+              return new FilledPrefix(new Checkpoint.Gap(gap.sequence(), gap.part(), rest), prefix);
             })
-        .thenRun(
-            () -> {
+        .thenAccept(
+            filled -> {
               addSegment(segment);
-              if (rest.isEmpty()) {
+              if (filled.gap.ranges().length == 0) {
                 gaps.remove(gapIndex);
+                gapRanges = Map.of();
               } else {
-                gaps.set(gapIndex, new Checkpoint.Gap(gap.sequence(), gap.part(), rest.encode()));
+                gaps.set(gapIndex, filled.gap);
+                filledPrefix = filled;
               }
             });
   }

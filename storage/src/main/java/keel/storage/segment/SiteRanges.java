@@ -3,6 +3,7 @@ package keel.storage.segment;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.NavigableSet;
+import java.util.function.IntSupplier;
 import keel.core.ByteReader;
 import keel.core.ByteWriter;
 import keel.core.Edit;
@@ -34,12 +35,17 @@ public final class SiteRanges {
     void accept(long site, int from, int to);
   }
 
+  /** A copy that reaches this size reserves its whole capacity; see {@link Version#countSites}. */
+  private static final int LARGE_SITE_COUNT = 1024;
+
   private final Long2ObjectOpenHashMap<Range> ranges = new Long2ObjectOpenHashMap<>();
 
   /** Returns the edits that are in {@code to} and not in {@code from}. */
   public static SiteRanges subtract(Version to, Version from) {
     SiteRanges difference = new SiteRanges();
-    to.forEachSite((site, counter) -> difference.addRange(site, from.getCounter(site), counter));
+    to.forEachSite(
+        (site, counter) ->
+            difference.copyRange(site, from.getCounter(site), counter, to::countSites));
     return difference;
   }
 
@@ -68,20 +74,14 @@ public final class SiteRanges {
 
   /** Calls {@link #addRange} for each of the {@code encoded} ranges. */
   public void addEncoded(byte[] encoded) {
-    for (ByteReader reader = new ByteReader(encoded); reader.hasRemaining(); ) {
-      long site = reader.readLong();
-      int from = reader.readInt(Edit.MAX_COUNTER);
-      addRange(site, from, from + reader.readInt(Edit.MAX_COUNTER - from));
-    }
+    EncodedRanges source = new EncodedRanges(encoded);
+    IntSupplier maxSiteCount = source::getMaxSiteCount;
+    source.forEachRange((site, from, to) -> copyRange(site, from, to, maxSiteCount));
   }
 
   public byte[] encode() {
     ByteWriter writer = new ByteWriter(ranges.size() * 16);
-    for (Long2ObjectMap.Entry<Range> entry : ranges.long2ObjectEntrySet()) {
-      writer.writeLong(entry.getLongKey());
-      writer.writeVarint(entry.getValue().from);
-      writer.writeVarint(entry.getValue().to - entry.getValue().from);
-    }
+    forEachRange((site, from, to) -> EncodedRanges.writeRange(writer, site, from, to));
     return writer.toByteArray();
   }
 
@@ -184,7 +184,8 @@ public final class SiteRanges {
   public SiteRanges takePrefixes(Version version) {
     SiteRanges taken = new SiteRanges();
     forEachRange(
-        (site, from, to) -> taken.addRange(site, from, Math.min(to, version.getCounter(site))));
+        (site, from, to) ->
+            taken.copyRange(site, from, Math.min(to, version.getCounter(site)), ranges::size));
     removePrefixes(taken);
     return taken;
   }
@@ -221,14 +222,21 @@ public final class SiteRanges {
   }
 
   public EditRange toEditRange() {
-    FixedVersion.Builder from = new FixedVersion.Builder();
-    FixedVersion.Builder to = new FixedVersion.Builder();
+    FixedVersion.Builder from = new FixedVersion.Builder(ranges.size());
+    FixedVersion.Builder to = new FixedVersion.Builder(ranges.size());
     ranges.forEach(
         (site, range) -> {
           from.accept(site, range.from);
           to.accept(site, range.to);
         });
     return new EditRange(from.build(), to.build());
+  }
+
+  private void copyRange(long site, int from, int to, IntSupplier sourceSiteCount) {
+    if (to > from && ranges.size() == LARGE_SITE_COUNT && !ranges.containsKey(site)) {
+      ranges.ensureCapacity(LARGE_SITE_COUNT + sourceSiteCount.getAsInt());
+    }
+    addRange(site, from, to);
   }
 
   private void removePrefix(long site, int counter) {
