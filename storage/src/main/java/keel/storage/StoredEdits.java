@@ -8,6 +8,7 @@ import java.util.function.Predicate;
 import keel.core.Edit;
 import keel.core.Id;
 import keel.core.Version;
+import keel.core.history.EditReader;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,11 @@ public interface StoredEdits {
 
   /** As {@link #forEachEditOfNodes}, but leaves out only the edits in the gaps. */
   void forEachEditAcrossGaps(List<Id> nodes, Consumer<Edit> consumer);
+
+  /** Returns a reader of the edits that {@link #forEachEditAcrossGaps} reports. */
+  default EditReader createEditReader() {
+    return this::forEachEditAcrossGaps;
+  }
 
   /**
    * Reports the stored edits in reverse causal order while {@code consumer} returns true.

@@ -30,7 +30,7 @@ public record StoredHistory(DocumentSnapshot snapshot, StoredEdits edits) {
 
   /** The changes of a node that a gap affects have the kind {@code UNKNOWN}. */
   public ChangeHistory readChanges(Collection<Id> nodes) {
-    return snapshot.readChangeHistory(nodes, edits::forEachEditAcrossGaps, !isComplete());
+    return snapshot.readChangeHistory(nodes, edits.createEditReader(), !isComplete());
   }
 
   /**

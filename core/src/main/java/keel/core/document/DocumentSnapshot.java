@@ -38,6 +38,7 @@ import keel.core.history.NodeHistory;
 import keel.core.history.PastTree;
 import keel.core.history.ReadMark;
 import keel.core.history.SideHistory;
+import keel.core.history.SubtreeEdits;
 import keel.core.paragraph.NodeViews;
 import keel.core.revert.RevertPlanner;
 import keel.core.state.Entry;
@@ -49,6 +50,7 @@ import keel.core.state.NodeSource;
 import keel.core.state.PackedIds;
 import keel.core.tree.Candidates;
 import keel.core.tree.Joins;
+import keel.core.tree.ParentFinder;
 import keel.core.tree.Placements;
 import keel.core.view.ConflictIndex;
 import keel.core.view.Header;
@@ -71,6 +73,9 @@ public final class DocumentSnapshot extends StateView {
 
   /** A node with this many children is not decoded again for each of them. */
   private static final int MIN_CACHED_CHILD_COUNT = 256;
+
+  /** Testing this many edits one by one costs about as much as listing a section. */
+  private static final int SHORT_SCAN_EDIT_COUNT = 4000;
 
   final NodeRecords records;
 
@@ -215,20 +220,36 @@ public final class DocumentSnapshot extends StateView {
     if (rootId == header.summary.rootId) {
       return _ -> true;
     }
-    LongOpenHashSet outsideIds = new LongOpenHashSet();
     return id -> {
-      LongArrayList path = new LongArrayList();
-      for (Node node = lookUp(id);
-          node != null && !outsideIds.contains(node.id);
-          node = nodes.getParent(node)) {
-        if (node.id == rootId) {
-          return true;
-        }
-        path.add(node.id);
+      long packedId = header.sites.pack(id);
+      if (packedId == rootId) {
+        return true;
       }
-      outsideIds.addAll(path);
-      return false;
+      long ancestor = parentFinder.findParentId(lookUp(id));
+      while (ancestor != PackedIds.NONE && ancestor != rootId) {
+        ancestor = parentFinder.findParentOfAncestor(ancestor);
+      }
+      return ancestor == rootId;
     };
+  }
+
+  /** Returns a test for the edits of the subtree of {@code root}; see {@link SubtreeEdits}. */
+  public Predicate<Edit> createSubtreeEditFilter(Id root) {
+    return createSubtreeEditFilter(
+        root, header.hasMemoryArea ? SHORT_SCAN_EDIT_COUNT : Long.MAX_VALUE);
+  }
+
+  /**
+   * The test lists the subtree after {@code unlistedEditCount} edits, which changes only its speed.
+   */
+  public Predicate<Edit> createSubtreeEditFilter(Id root, long unlistedEditCount) {
+    return new SubtreeEdits(
+        nodes,
+        createEditSubjects(),
+        lookUp(root).id,
+        createSubtreeFilter(root),
+        this::listAllChildren,
+        unlistedEditCount);
   }
 
   /**
@@ -270,12 +291,12 @@ public final class DocumentSnapshot extends StateView {
   }
 
   public EditSubjects createEditSubjects() {
-    return new EditSubjects(nodes, header.summary.rootId);
+    return new EditSubjects(nodes, parentFinder, header.summary.rootId);
   }
 
   /** Returns the deleted subtrees of this state. */
   public MemoryArea getMemoryArea() {
-    return new MemoryArea(getNodes(), new StoreScanner());
+    return new MemoryArea(getNodes(), parentFinder, new StoreScanner());
   }
 
   /** See {@link SideHistory#readSides}. */
@@ -365,9 +386,9 @@ public final class DocumentSnapshot extends StateView {
 
   @Override
   public NodeView createView(Node node) {
-    return unlistedByParent == null || node.state.isVisible()
-        ? super.createView(node)
-        : NodeViews.createView(nodes, node, header.sites.unpack(parentFinder.findParentId(node)));
+    long parent = parentFinder.findParentId(node);
+    return NodeViews.createView(
+        nodes, node, parent == PackedIds.NONE ? null : header.sites.unpack(parent));
   }
 
   private ComparedState toComparedState() {

@@ -7,6 +7,7 @@ import java.util.function.LongPredicate;
 import keel.core.NodeStore;
 import keel.core.state.Node;
 import keel.core.state.NodeSource;
+import keel.core.tree.ParentFinder;
 import keel.core.view.RecordIndex;
 
 /**

@@ -36,6 +36,7 @@ import keel.core.state.StepSink;
 import keel.core.state.Text;
 import keel.core.text.Patch;
 import keel.core.tree.Joins;
+import keel.core.tree.ParentFinder;
 import keel.core.tree.Parts;
 
 /**
@@ -70,11 +71,13 @@ public final class EditSubjects {
   private static final int MAX_UNPRUNED_PLACEMENT_COUNT = 4;
 
   private final NodeSource current;
+  private final ParentFinder parents;
   private final long rootId;
   private final LongSet unsplitFamilies = new LongOpenHashSet();
   private final Long2ObjectMap<Node> splitFamilies = new Long2ObjectOpenHashMap<>();
 
-  public EditSubjects(NodeSource current, long rootId) {
+  public EditSubjects(NodeSource current, ParentFinder parents, long rootId) {
+    this.parents = parents;
     this.current = current;
     this.rootId = rootId;
   }
@@ -278,7 +281,7 @@ public final class EditSubjects {
       listPlacements(node).stream()
           .filter(isNewPlacement.negate())
           .findFirst()
-          .ifPresent(placement -> holders.add(current.getOwner(placement).id));
+          .ifPresent(placement -> holders.add(parents.findOwnerId(placement)));
     }
     return unpackIds(holders);
   }
@@ -306,7 +309,7 @@ public final class EditSubjects {
           return true;
         }
         if (nodeId != rootId) {
-          placements.forEach(placement -> pending.add(current.getOwner(placement).id));
+          placements.forEach(placement -> pending.add(parents.findOwnerId(placement)));
         }
         if (node.isPart()) {
           pending.add(findSplitSource(node));
@@ -324,7 +327,7 @@ public final class EditSubjects {
   }
 
   /** Returns the placements that {@code node} retains, the latest first. */
-  private static List<Entry.Placement> listPlacements(Node node) {
+  static List<Entry.Placement> listPlacements(Node node) {
     return Arrays.stream(node.getEffectiveEntries())
         .takeWhile(Entry.Placement.class::isInstance)
         .map(Entry.Placement.class::cast)

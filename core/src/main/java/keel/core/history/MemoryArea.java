@@ -1,6 +1,7 @@
 package keel.core.history;
 
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,13 +18,13 @@ import keel.core.paragraph.NodeText;
 import keel.core.paragraph.NodeViews;
 import keel.core.search.SearchText;
 import keel.core.state.Entry;
-import keel.core.state.EntryKind;
 import keel.core.state.Node;
 import keel.core.state.NodeSource;
 import keel.core.state.PackedIds;
 import keel.core.tree.ChildLists;
 import keel.core.tree.Deletions;
 import keel.core.tree.Joins;
+import keel.core.tree.ParentFinder;
 import keel.core.tree.TextSlice;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * every record once. Used by one thread.
  */
 public final class MemoryArea {
-  /** Bounds the cache of the roots that a search has found for parents. */
+  /** Bounds the cache of the keys that a search has found for parents. */
   private static final int MAX_CACHED_ROOT_COUNT = 50_000;
 
   /** A search walks up to about this many subtrees for each that it has found. */
@@ -62,9 +63,14 @@ public final class MemoryArea {
   }
 
   private final NodeSource nodes;
+  private final ParentFinder parents;
   private final Scanner scanner;
 
-  public MemoryArea(NodeSource nodes, Scanner scanner) {
+  /** The roots under retained nodes, which the index lacks. */
+  private @Nullable List<SortKey> retainedKeys;
+
+  public MemoryArea(NodeSource nodes, ParentFinder parents, Scanner scanner) {
+    this.parents = parents;
     this.nodes = nodes;
     this.scanner = scanner;
   }
@@ -150,7 +156,7 @@ public final class MemoryArea {
   private List<DeletedSubtree> scanSubtrees(
       List<String> terms, @Nullable SortKey cursor, int limit) {
     Selection selection = new Selection(cursor, limit);
-    Long2LongOpenHashMap rootsByFamily = new Long2LongOpenHashMap();
+    Long2ObjectMap<SortKey> keysByParent = new Long2ObjectOpenHashMap<>();
     LongConsumer checkFamily =
         id -> {
           Node family = nodes.getNode(id);
@@ -160,7 +166,7 @@ public final class MemoryArea {
             if (node.state == NodeState.DELETED
                 && containsTerms(node, family, terms)
                 && !Joins.isJoined(nodes, node)) {
-              selection.add(createKey(findRoot(node, rootsByFamily)), node.id);
+              selection.add(findRootKey(node, keysByParent), node.id);
             }
           }
         };
@@ -183,18 +189,26 @@ public final class MemoryArea {
             selection.add(new SortKey(deletionMillis, nodes.sites.unpack(id)), id);
           }
         });
+    if (retainedKeys == null) {
+      retainedKeys = listRetainedKeys();
+    }
+    retainedKeys.forEach(key -> selection.add(key, nodes.sites.pack(key.node())));
+    return selection;
+  }
+
+  private List<SortKey> listRetainedKeys() {
+    List<SortKey> keys = new ArrayList<>();
     for (long id : scanner.findRetained()) {
-      Node parent = nodes.getNode(id);
+      Node parent = nodes.isVisible(id) ? nodes.getNode(id) : null;
       for (int index = 0;
-          parent.state == NodeState.RETAINED && index < parent.getChildCount();
+          parent != null && parent.state == NodeState.RETAINED && index < parent.getChildCount();
           index++) {
-        Node child = nodes.getNode(parent.getChild(index));
-        if (child.state == NodeState.DELETED) {
-          selection.add(createKey(child), child.id);
+        if (!nodes.isVisible(parent.getChild(index))) {
+          keys.add(createKey(nodes.getNode(parent.getChild(index))));
         }
       }
     }
-    return selection;
+    return keys;
   }
 
   private boolean containsTerms(Node node, Node loaded, List<String> terms) {
@@ -213,7 +227,7 @@ public final class MemoryArea {
   /** A joined node or undone part without children has nothing that its host does not show. */
   private boolean isRoot(Node node) {
     return node.state == NodeState.DELETED
-        && getParent(node).state.isVisible()
+        && nodes.isVisible(parents.findParentId(node))
         && (!(node.isUndonePart() || Joins.isJoined(nodes, node)) || hasChildren(node));
   }
 
@@ -229,25 +243,24 @@ public final class MemoryArea {
     return hasChild[0];
   }
 
-  /** The cache maps an unsplit family to its root, or to none if the family is visible. */
-  private Node findRoot(Node node, Long2LongOpenHashMap rootsByFamily) {
-    long family = node.placement.family();
-    if (rootsByFamily.containsKey(family)) {
-      long root = rootsByFamily.get(family);
-      return root == PackedIds.NONE ? node : nodes.getNode(root);
+  /** The cache has the key of the root above each deleted parent. */
+  private SortKey findRootKey(Node node, Long2ObjectMap<SortKey> keysByParent) {
+    if (keysByParent.size() > MAX_CACHED_ROOT_COUNT) {
+      keysByParent.clear();
     }
-    Node parent = getParent(node);
-    Node root = node;
-    for (Node ancestor = parent; !ancestor.state.isVisible(); ancestor = getParent(ancestor)) {
-      root = ancestor;
+    LongArrayList path = new LongArrayList();
+    long ancestor = parents.findParentId(node);
+    for (;
+        !keysByParent.containsKey(ancestor) && !nodes.isVisible(ancestor);
+        ancestor = parents.findParentOfAncestor(ancestor)) {
+      path.add(ancestor);
     }
-    if (parent.id == family && !parent.hasKind(EntryKind.CHILD_BOUNDARY)) {
-      if (rootsByFamily.size() == MAX_CACHED_ROOT_COUNT) {
-        rootsByFamily.clear();
-      }
-      rootsByFamily.put(family, root.id == node.id ? PackedIds.NONE : root.id);
-    }
-    return root;
+    SortKey key =
+        keysByParent.containsKey(ancestor)
+            ? keysByParent.get(ancestor)
+            : createKey(path.isEmpty() ? node : nodes.getNode(path.topLong()));
+    path.forEach(id -> keysByParent.put(id, key));
+    return key;
   }
 
   private SortKey createKey(Node root) {

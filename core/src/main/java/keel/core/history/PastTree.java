@@ -60,7 +60,9 @@ public final class PastTree extends NodeSource {
    * holders} that had such an entry.
    */
   public Map<Id, List<Id>> findAffectedParts(Collection<Id> holders) {
-    loadEntries(LongArrayList.toList(holders.stream().mapToLong(sites::pack)));
+    loadEntries(
+        LongArrayList.toList(holders.stream().mapToLong(sites::pack)),
+        /* includesAncestors= */ false);
     Map<Id, List<Id>> holdersByPart = new HashMap<>();
     for (Id holderId : holders) {
       Node holder = getNode(sites.pack(holderId));
@@ -172,6 +174,10 @@ public final class PastTree extends NodeSource {
 
   /** Reads the edits of {@code ids}, and of their present ancestors and families, in one pass. */
   void loadEntries(LongCollection ids) {
+    loadEntries(ids, /* includesAncestors= */ true);
+  }
+
+  private void loadEntries(LongCollection ids, boolean includesAncestors) {
     Long2ObjectMap<LongSet> insertedIdsByNode = new Long2ObjectOpenHashMap<>();
     for (LongArrayList pending = new LongArrayList(ids); !pending.isEmpty(); ) {
       long id = pending.popLong();
@@ -184,7 +190,10 @@ public final class PastTree extends NodeSource {
       }
       insertedIdsByNode.put(id, new LongOpenHashSet(2));
       entriesByNode.put(id, new Long2ObjectOpenHashMap<>(2));
-      pending.addAll(LongList.of(node.placement.family(), node.childFamily, node.textFamily));
+      pending.addAll(LongList.of(node.childFamily, node.textFamily));
+      if (includesAncestors) {
+        pending.add(node.placement.family());
+      }
       for (Entry entry : node.getEntries()) {
         if (entry.kind() == EntryKind.INITIAL || isRead(entry.id())) {
           addEntry(id, entry);
@@ -195,13 +204,63 @@ public final class PastTree extends NodeSource {
       }
     }
     if (!insertedIdsByNode.isEmpty()) {
+      replayUnreadEdits(insertedIdsByNode);
+    }
+    if (!insertedIdsByNode.isEmpty()) {
       edits.forEachEdit(
-          insertedIdsByNode.keySet().longStream().mapToObj(sites::unpack).toList(),
-          edit -> {
-            if (current.version().contains(edit.getId())) {
-              EditDecoder.inspect(edit, sites, new Recorder(edit, insertedIdsByNode));
+          listNodes(insertedIdsByNode),
+          edit -> replayEdit(edit, new Recorder(edit, insertedIdsByNode)));
+    }
+  }
+
+  /**
+   * Completes each node in which no unread edit names a read entry, and removes it from {@code
+   * insertedIdsByNode}. That spares the whole history of most ancestors.
+   */
+  private void replayUnreadEdits(Long2ObjectMap<LongSet> insertedIdsByNode) {
+    LongSet replayedIds = new LongOpenHashSet();
+    List<Edit> ownEdits = new ArrayList<>();
+    StepSink finder =
+        new EntrySink() {
+          @Override
+          public void insertEntry(long node, Entry entry) {
+            removeEntry(node, entry.id());
+          }
+
+          @Override
+          public void removeEntry(long node, long entryId) {
+            if (insertedIdsByNode.containsKey(node) && isRead(entryId)) {
+              replayedIds.add(node);
             }
-          });
+          }
+        };
+    boolean hasUnreadEdits =
+        edits.forEachEditSince(
+            mark.version(),
+            listNodes(insertedIdsByNode),
+            edit -> {
+              if (!mark.version().contains(edit.getId())) {
+                replayEdit(edit, finder);
+                if (reader.isAuthorOf(edit)) {
+                  ownEdits.add(edit);
+                }
+              }
+            });
+    if (hasUnreadEdits) {
+      Long2ObjectMap<LongSet> completed = new Long2ObjectOpenHashMap<>(insertedIdsByNode);
+      completed.keySet().removeAll(replayedIds);
+      insertedIdsByNode.keySet().retainAll(replayedIds);
+      ownEdits.forEach(edit -> replayEdit(edit, new Recorder(edit, completed)));
+    }
+  }
+
+  private List<Id> listNodes(Long2ObjectMap<LongSet> insertedIdsByNode) {
+    return insertedIdsByNode.keySet().longStream().mapToObj(sites::unpack).toList();
+  }
+
+  private void replayEdit(Edit edit, StepSink sink) {
+    if (current.version().contains(edit.getId())) {
+      EditDecoder.inspect(edit, sites, sink);
     }
   }
 
@@ -215,7 +274,7 @@ public final class PastTree extends NodeSource {
     return mark.version().contains(sites.unpack(id));
   }
 
-  private final class Recorder implements StepSink {
+  private final class Recorder extends EntrySink {
     private final boolean isKnown;
     private final Long2ObjectMap<LongSet> insertedIdsByNode;
 
@@ -245,7 +304,10 @@ public final class PastTree extends NodeSource {
         incompleteIds.add(node);
       }
     }
+  }
 
+  /** Ignores the steps that insert or remove no entry. */
+  private abstract static class EntrySink implements StepSink {
     @Override
     public void createNode(
         Entry.Placement initial, String type, long childFamily, long textFamily, String text) {}

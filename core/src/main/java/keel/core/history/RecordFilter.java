@@ -45,8 +45,7 @@ final class RecordFilter implements NodeStore.RecordVisitor {
   }
 
   boolean mayContainQuery(byte[] bytes, int from, int to) {
-    return findCandidate(bytes, from, to) < to
-        && termFilter.hasAllTerms(termFilter.findTerms(bytes, from, to));
+    return termFilter.mayHaveAllTerms(bytes, from, to, anchorFilter);
   }
 
   /** A match in joined text can span records, so no byte filter finds it. */

@@ -23,6 +23,9 @@ public final class TermFilter {
   /** The states after a space, which a further space keeps. */
   private final long spaceBits;
 
+  /** Whether there is one term, of which every character is compared. */
+  private final boolean isSingleTerm;
+
   /** {@code terms} are as {@link SearchText#parseTerms} returns them, and at least one. */
   public TermFilter(List<String> terms) {
     List<String> literals = SearchText.listLiterals(terms);
@@ -39,6 +42,7 @@ public final class TermFilter {
       }
       ends |= 1L << (bitCount - 1);
     }
+    isSingleTerm = literals.size() == 1 && literals.getFirst().length() <= Long.SIZE;
     startBits = starts;
     endBits = ends;
     spaceBits = getMask(' ');
@@ -50,6 +54,37 @@ public final class TermFilter {
   /** Returns whether {@code termBits}, a union of results of {@link #findTerms}, has each term. */
   public boolean hasAllTerms(long termBits) {
     return termBits == endBits;
+  }
+
+  /**
+   * Returns false if the bytes from {@code from} to {@code to} certainly lack a term. Binary fields
+   * have many false anchors, so this compares only the bytes around each, up to an ASCII character
+   * that the term lacks.
+   */
+  public boolean mayHaveAllTerms(byte[] bytes, int from, int to, AnchorFilter anchors) {
+    for (int end = from; ; ) {
+      int start = anchors.findAnchor(bytes, end, to);
+      if (start == to) {
+        return false;
+      }
+      if (!isSingleTerm) {
+        return hasAllTerms(findTerms(bytes, from, to));
+      }
+      end = start + 1;
+      while (start > from && mayBeInTerm(bytes[start - 1])) {
+        start--;
+      }
+      while (end < to && mayBeInTerm(bytes[end])) {
+        end++;
+      }
+      if (hasAllTerms(findTerms(bytes, start, end))) {
+        return true;
+      }
+    }
+  }
+
+  private boolean mayBeInTerm(byte value) {
+    return value < 0 || asciiMasks[value] != 0;
   }
 
   /** Returns one bit for each term that may occur from {@code from} to {@code to}, exclusive. */

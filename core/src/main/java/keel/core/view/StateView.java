@@ -96,7 +96,7 @@ public abstract class StateView implements DocumentView {
 
   @Override
   public NodeView getNode(Id id) {
-    return NodeViews.createView(getNodes(), lookUp(id));
+    return createView(lookUp(id));
   }
 
   @Override
@@ -354,7 +354,7 @@ public abstract class StateView implements DocumentView {
         : listAllChildren(node);
   }
 
-  private LongArrayList listAllChildren(Node parent) {
+  protected final LongArrayList listAllChildren(Node parent) {
     NodeSource nodes = getNodes();
     LongArrayList ids = new LongArrayList();
     for (int index = 0; index < parent.getChildCount(); index++) {

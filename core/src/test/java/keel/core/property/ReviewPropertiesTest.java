@@ -10,6 +10,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import keel.core.Change;
@@ -17,6 +19,7 @@ import keel.core.Edit;
 import keel.core.Id;
 import keel.core.NodeView;
 import keel.core.Operation;
+import keel.core.Version;
 import keel.core.codec.EditedNodes;
 import keel.core.document.BulkEdit;
 import keel.core.document.Document;
@@ -212,6 +215,76 @@ class ReviewPropertiesTest {
   }
 
   @Test
+  void unreadEditsAloneGiveTheSameChangesAsTheWholeHistory() {
+    int[] changeCount = {0};
+    RandomHistory.forEachSeed(
+        100,
+        history -> {
+          history.runSteps(50);
+          Replica replica = history.replicas.getFirst();
+          ReadMark read = replica.document.createSnapshot().createReadMark();
+          history.runSteps(12);
+          history.synchronizeAll();
+          DocumentSnapshot snapshot = replica.document.createSnapshot();
+          List<Edit> edits = listEdits(replica);
+          List<Id> nodes = Dumps.listAllNodes(snapshot).stream().map(NodeView::id).toList();
+          for (ChangeReader reader :
+              List.of(new ChangeReader("reader"), new ChangeReader("author"))) {
+            ChangeHistory expected = snapshot.readChangeHistory(nodes, createReader(edits), false);
+            ChangeHistory actual =
+                snapshot.readChangeHistory(nodes, createSkippingReader(edits), false);
+            for (Id node : nodes) {
+              List<Change> changes = actual.listUnreadChanges(node, read, reader);
+              assertThat(changes).isEqualTo(expected.listUnreadChanges(node, read, reader));
+              changeCount[0] += changes.size();
+            }
+            assertThat(
+                    snapshot
+                        .createPastTree(read, reader, createSkippingReader(edits))
+                        .findAffectedParts(nodes))
+                .isEqualTo(
+                    snapshot
+                        .createPastTree(read, reader, createReader(edits))
+                        .findAffectedParts(nodes));
+          }
+        });
+    assertThat(changeCount[0]).isGreaterThan(500);
+  }
+
+  @Test
+  void listingASubtreeChangesNoSelectionOfItsEdits() {
+    int[] selectedCount = {0};
+    RandomHistory.forEachSeed(
+        40,
+        history -> {
+          history.runSteps(100);
+          Replica replica = history.replicas.getFirst();
+          DocumentSnapshot snapshot = replica.document.createSnapshot();
+          List<Edit> edits = listEdits(replica);
+          EditSubjects subjects = snapshot.createEditSubjects();
+          for (NodeView root : Dumps.listAllNodes(snapshot)) {
+            Predicate<Id> isInSubtree =
+                id ->
+                    Stream.iterate(id, Objects::nonNull, snapshot::findParent)
+                        .anyMatch(root.id()::equals);
+            List<Edit> selected =
+                edits.stream().filter(snapshot.createSubtreeEditFilter(root.id(), 0)).toList();
+            assertThat(selected)
+                .isEqualTo(
+                    edits.stream()
+                        .filter(snapshot.createSubtreeEditFilter(root.id(), Long.MAX_VALUE))
+                        .toList())
+                .containsAll(
+                    edits.stream()
+                        .filter(edit -> subjects.listSubjects(edit).stream().anyMatch(isInSubtree))
+                        .toList());
+            selectedCount[0] += selected.size();
+          }
+        });
+    assertThat(selectedCount[0]).isGreaterThan(1000);
+  }
+
+  @Test
   void nodesThatPassTheHistoryCheckHaveTheSameChangesWithAGap() {
     int[] exactCount = {0};
     int[] checkedCount = {0};
@@ -370,6 +443,22 @@ class ReviewPropertiesTest {
         edits.stream()
             .filter(edit -> !Collections.disjoint(EditedNodes.list(edit), nodes))
             .forEach(consumer);
+  }
+
+  private static EditReader createSkippingReader(List<Edit> edits) {
+    return new EditReader() {
+      @Override
+      public void forEachEdit(List<Id> nodes, Consumer<Edit> consumer) {
+        createReader(edits).forEachEdit(nodes, consumer);
+      }
+
+      @Override
+      public boolean forEachEditSince(Version version, List<Id> nodes, Consumer<Edit> consumer) {
+        createReader(edits.stream().filter(edit -> !version.contains(edit.getId())).toList())
+            .forEachEdit(nodes, consumer);
+        return true;
+      }
+    };
   }
 
   private static List<Edit> listEdits(Replica replica) {

@@ -37,6 +37,13 @@ class TermFilterTest {
       assertThat(filter.hasAllTerms(filter.findTerms(record, 0, record.length)))
           .as("query %s in text %s", query, text)
           .isTrue();
+      for (List<String> selected : List.of(terms, List.of(terms.getLast()))) {
+        assertThat(
+                new TermFilter(selected)
+                    .mayHaveAllTerms(record, 0, record.length, new AnchorFilter(selected)))
+            .as("terms %s in text %s", selected, text)
+            .isTrue();
+      }
     }
   }
 

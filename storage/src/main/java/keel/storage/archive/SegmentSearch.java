@@ -13,12 +13,14 @@ import java.util.function.Predicate;
 import keel.core.Edit;
 import keel.core.Id;
 import keel.core.Version;
+import keel.core.history.EditReader;
 import keel.storage.StoredEdits;
 import keel.storage.checkpoint.Checkpoint;
 import keel.storage.disk.Disk;
 import keel.storage.file.Failures;
 import keel.storage.segment.EditSegment;
 import keel.storage.segment.EditSegment.Position;
+import keel.storage.segment.EncodedRanges;
 import keel.storage.segment.SiteRanges;
 import org.jspecify.annotations.Nullable;
 
@@ -81,6 +83,26 @@ final class SegmentSearch implements StoredEdits {
   }
 
   @Override
+  public EditReader createEditReader() {
+    return new EditReader() {
+      @Override
+      public void forEachEdit(List<Id> nodes, Consumer<Edit> consumer) {
+        forEachEditAcrossGaps(nodes, consumer);
+      }
+
+      @Override
+      public boolean forEachEditSince(Version version, List<Id> nodes, Consumer<Edit> consumer) {
+        Predicate<byte[]> isNeeded = summary -> !new EncodedRanges(summary).isCoveredBy(version);
+        if (gaps.stream().map(Checkpoint.Gap::ranges).anyMatch(isNeeded)) {
+          return false;
+        }
+        searchLogs(START, END, isNeeded, nodes, consumer);
+        return true;
+      }
+    };
+  }
+
+  @Override
   public void forEachEditBackward(@Nullable Id start, Predicate<Edit> consumer) {
     BackwardScan scan = new BackwardScan(disk, start, consumer);
     runRelocating(() -> scan.scanSegments(segments));
@@ -109,6 +131,16 @@ final class SegmentSearch implements StoredEdits {
   /** Searches the edits between the gaps {@code startGap} and {@code endGap}. */
   private void searchLogs(
       Checkpoint.Gap startGap, Checkpoint.Gap endGap, List<Id> nodes, Consumer<Edit> consumer) {
+    searchLogs(startGap, endGap, _ -> true, nodes, consumer);
+  }
+
+  /** May skip the segments whose summary fails {@code isNeeded}. */
+  private void searchLogs(
+      Checkpoint.Gap startGap,
+      Checkpoint.Gap endGap,
+      Predicate<byte[]> isNeeded,
+      List<Id> nodes,
+      Consumer<Edit> consumer) {
     Position start = startGap.getPosition();
     Position end = endGap.getPosition();
     SiteRanges reported = new SiteRanges();
@@ -125,7 +157,10 @@ final class SegmentSearch implements StoredEdits {
             Position first = segment.first();
             Position last = segment.last();
             if (start.compareTo(first) <= 0 && last.compareTo(end) <= 0) {
-              segment.openBlocks(disk).forEachEditOfNodes(disk, nodes, reportOnce);
+              EditSegment.Blocks blocks = segment.openBlocks(disk);
+              if (isNeeded.test(blocks.getSummary())) {
+                blocks.forEachEditOfNodes(disk, nodes, reportOnce);
+              }
             } else if (start.compareTo(last) <= 0 && first.compareTo(end) <= 0) {
               EditSegment.Blocks blocks = segment.openBlocks(disk);
               SiteRanges selected = selectEditsBetween(blocks, startGap, endGap);

@@ -254,9 +254,7 @@ public final class DurableReplica implements Replica {
 
   @Override
   public List<EditRange> listHistoryGaps() {
-    return history.listGaps().stream()
-        .map(gap -> SiteRanges.decode(gap.ranges()).toEditRange())
-        .toList();
+    return history.listGapRanges();
   }
 
   @Override

@@ -57,6 +57,13 @@ public final class EncodedRanges {
     return writer.toByteArray();
   }
 
+  /** As {@link SiteRanges#isCoveredBy}. */
+  public boolean isCoveredBy(Version version) {
+    boolean[] isCovered = {true};
+    forEachRange((site, _, to) -> isCovered[0] = isCovered[0] && to <= version.getCounter(site));
+    return isCovered[0];
+  }
+
   /** Returns a view, in constant time. */
   public EditRange toEditRange() {
     return new EditRange(new Bound(false), new Bound(true));

@@ -233,11 +233,16 @@ final class ChangeResource {
       (sectionCount++ == 0 ? unread.sortNodes(section, order) : section)
           .nodes().stream().limit(MAX_NODE_COUNT).forEach(described::add);
     }
-    ChangeHistory changes = history.readChanges(described);
+    // Most pages need only the first few sections, and each node takes a read of its whole history.
+    int firstBatchSize = Math.min(sectionCount, 2 * query.limit);
+    ChangeHistory changes = readChanges(sections.subList(0, firstBatchSize), described, history);
     Locator locator = new Locator(presenter);
     json.writeArrayFieldStart("items");
     int index = 0;
     for (int itemCount = 0; index < sectionCount && itemCount < query.limit; index++) {
+      if (index == firstBatchSize) {
+        changes = readChanges(sections.subList(index, sectionCount), described, history);
+      }
       UnreadEdits.Section section = unread.sortNodes(sections.get(index), order);
       // Each half of a split also gives the changes of the other, which has its own authors.
       Map<Change, Id> nodesByChange = new LinkedHashMap<>();
@@ -262,6 +267,15 @@ final class ChangeResource {
     }
     json.writeEndArray();
     return index;
+  }
+
+  private static ChangeHistory readChanges(
+      List<UnreadEdits.Section> sections, Set<Id> described, StoredHistory history) {
+    return history.readChanges(
+        sections.stream()
+            .flatMap(section -> section.nodes().stream())
+            .filter(described::contains)
+            .toList());
   }
 
   private static void writeChanges(

@@ -2,7 +2,8 @@ package keel.peer.api.review;
 
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
-import java.util.function.BiPredicate;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Predicate;
 import keel.core.Edit;
 import keel.core.Id;
@@ -37,35 +38,30 @@ record EditFilter(
 
   /** Selects the edits of the nodes in the subtree, and those that took a node out of it. */
   Predicate<Edit> createPredicate(DocumentSnapshot snapshot) {
-    EditSubjects subjects = snapshot.createEditSubjects();
-    Predicate<Id> isInSubtree = snapshot.createSubtreeFilter(root);
-    return createPredicate(
-        snapshot,
-        (edit, node) ->
-            isInSubtree.test(node)
-                || subjects.listFormerHolders(node, edit).stream().anyMatch(isInSubtree));
+    return createPredicate(snapshot, snapshot.createSubtreeEditFilter(root));
   }
 
   /** Selects at least the edits that a revert in the subtree covers. */
   Predicate<Edit> createRevertPredicate(DocumentSnapshot snapshot) {
-    Predicate<Id> isCandidate =
-        snapshot.createEditSubjects().createCandidateFilter(snapshot.getNode(root).id());
-    return createPredicate(snapshot, (_, node) -> isCandidate.test(node));
+    EditSubjects subjects = snapshot.createEditSubjects();
+    Predicate<Id> isCandidate = subjects.createCandidateFilter(snapshot.getNode(root).id());
+    return createPredicate(
+        snapshot, edit -> subjects.listSubjects(edit).stream().anyMatch(isCandidate));
   }
 
-  private Predicate<Edit> createPredicate(
-      DocumentSnapshot snapshot, BiPredicate<Edit, Id> isSelected) {
+  private Predicate<Edit> createPredicate(DocumentSnapshot snapshot, Predicate<Edit> isInSubtree) {
     EditSubjects subjects = snapshot.createEditSubjects();
     boolean isWholeManual = root.equals(snapshot.getRootId());
+    Map<String, Boolean> matchesByAuthor = new HashMap<>();
     return edit ->
         sinceMillis <= edit.wallClockMillis()
             && edit.wallClockMillis() < untilMillis
-            && (author == null || people.matchesAuthor(edit.getEncodedAuthor(), author))
+            && (author == null
+                || matchesByAuthor.computeIfAbsent(
+                    edit.getEncodedAuthor(), encoded -> people.matchesAuthor(encoded, author)))
             && snapshot.getVersion().contains(edit.getId())
             && !subjects.isCreation(edit)
-            && (isWholeManual
-                || subjects.listSubjects(edit).stream()
-                    .anyMatch(node -> isSelected.test(edit, node)));
+            && (isWholeManual || isInSubtree.test(edit));
   }
 
   private static long parseTime(String name, @Nullable String text, long defaultMillis) {

@@ -131,7 +131,7 @@ final class UnreadEdits {
     isTruncated |= remainingCount[0] > 0;
     history
         .snapshot()
-        .createPastTree(mark, reader, history.edits()::forEachEditAcrossGaps)
+        .createPastTree(mark, reader, history.edits().createEditReader())
         .findAffectedParts(removalActivities.keySet())
         .forEach(
             (part, holders) ->
