@@ -50,6 +50,12 @@ public final class PastStates extends StateReader {
 
   private static final int SCRUB_INTERVAL_SECONDS = 6 * 60 * 60;
 
+  /** The first check follows a start by this time too, so that it delays no catch-up. */
+  private static final int PERIODIC_STATE_INTERVAL_SECONDS = 10 * 60;
+
+  /** A periodic state takes at most this share of the free space. */
+  private static final double MAX_FREE_SPACE_SHARE = 0.1;
+
   /** Queries can occupy every worker while they wait for a build, so that has its own thread. */
   private static final Executor BUILD_EXECUTOR =
       task -> Thread.ofPlatform().daemon().name("keel-replay").start(task);
@@ -85,6 +91,7 @@ public final class PastStates extends StateReader {
   private boolean hasScannedOldReleases;
   private int skippedMaintenanceCount;
   private int secondsUntilScrub;
+  private int maintenanceCount;
   private int secondsSinceFailure;
   private int retryDelaySeconds = 1;
 
@@ -140,6 +147,9 @@ public final class PastStates extends StateReader {
     if (!replica.hasHistory() && --secondsUntilScrub <= 0) {
       secondsUntilScrub = SCRUB_INTERVAL_SECONDS;
       startScrub(captureHistory());
+    }
+    if (++maintenanceCount % PERIODIC_STATE_INTERVAL_SECONDS == 0 && replica.hasHistory()) {
+      startPeriodicState(captureHistory());
     }
     long digest = replica.getDocument().getVersion().getDigest();
     boolean hasPictures = BlobReferences.mayNameBlob(replica.getDocument());
@@ -269,6 +279,24 @@ public final class PastStates extends StateReader {
         lastBuild.whenCompleteAsync((_, _) -> scrubber.repairStates(history), BUILD_EXECUTOR);
   }
 
+  private synchronized void startPeriodicState(History history) {
+    lastBuild = lastBuild.whenCompleteAsync((_, _) -> storePeriodicState(history), BUILD_EXECUTOR);
+  }
+
+  private void storePeriodicState(History history) {
+    long spareBytes = dataDirectory.toFile().getUsableSpace() - SpaceReserve.MIN_FREE_BYTES;
+    try {
+      cache.storePeriodicState(history, (long) (MAX_FREE_SPACE_SHARE * spareBytes));
+    } catch (StorageException e) {
+      if (e.getCode() != StorageException.Code.CLOSED) {
+        System.getLogger("keel.peer")
+            .log(
+                System.Logger.Level.WARNING,
+                "cannot store a state for date views: " + e.getMessage());
+      }
+    }
+  }
+
   private synchronized CompletableFuture<PastState> startBuild(
       String key, Version version, History history, Consumer<DocumentSnapshot> verifier) {
     builds.values().removeIf(CompletableFuture::isDone);
@@ -293,6 +321,12 @@ public final class PastStates extends StateReader {
     if (state != null) {
       return state;
     }
+    PastState built = cache.buildState(key, version, history, verifier, listPinnedKeys(history));
+    pictures.onStateStored();
+    return built;
+  }
+
+  private Set<String> listPinnedKeys(History history) {
     Set<String> pinnedKeys =
         listPrepared(history.present().getReleases()).stream()
             .map(StateReader::formatKey)
@@ -300,8 +334,6 @@ public final class PastStates extends StateReader {
     if (history.hasGap()) { // A stored release may then be the only copy.
       pinnedKeys.addAll(listReleaseKeys());
     }
-    PastState built = cache.buildState(key, version, history, verifier, pinnedKeys);
-    pictures.onStateStored();
-    return built;
+    return pinnedKeys;
   }
 }

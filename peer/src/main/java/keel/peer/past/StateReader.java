@@ -13,6 +13,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import keel.core.DocumentView;
 import keel.core.Id;
 import keel.core.MergeRules;
@@ -215,11 +216,9 @@ public abstract class StateReader {
     if (versionsByTime.size() > MAX_DATED_VERSION_COUNT) {
       versionsByTime.clear();
     }
+    Supplier<DatedVersion> finder = () -> cache.findDatedVersion(history, timeMillis);
     return versionsByTime.compute(
         timeMillis,
-        (_, known) ->
-            known == null
-                ? DatedVersion.findVersion(history, timeMillis)
-                : known.updateVersion(history));
+        (_, known) -> known == null ? finder.get() : known.updateVersion(history, finder));
   }
 }

@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongToIntFunction;
+import java.util.function.ToIntFunction;
 import java.util.stream.LongStream;
 import keel.core.Edit;
 
@@ -30,7 +31,7 @@ final class ClockVote {
 
   private final long timeMillis;
   private final LongArrayList candidates = new LongArrayList();
-  private final Map<Long, Integer> deviceIdsBySite = new HashMap<>();
+  private final ToIntFunction<Edit> deviceIds;
   private long maxTimestamp;
 
   /** The candidates for which {@link #isClockBehind} holds. */
@@ -45,7 +46,8 @@ final class ClockVote {
   /** By device id: its clock is fast if the cut is at or above this timestamp. */
   private final Map<Integer, Long> firstLateTimestamps = new HashMap<>();
 
-  ClockVote(long timeMillis) {
+  ClockVote(long timeMillis, ToIntFunction<Edit> deviceIds) {
+    this.deviceIds = deviceIds;
     this.timeMillis = timeMillis;
     maxTimestamp = getMinTimestamp();
   }
@@ -57,6 +59,10 @@ final class ClockVote {
 
   /** Returns the cut if all clocks are right. */
   long getMinTimestamp() {
+    return computeMinTimestamp(timeMillis);
+  }
+
+  static long computeMinTimestamp(long timeMillis) {
     return (timeMillis + 1) * MICROS_PER_MILLI - 1;
   }
 
@@ -69,11 +75,9 @@ final class ClockVote {
     return !candidates.isEmpty();
   }
 
-  /** The first pass, over all edits. */
+  /** The first pass, over at least the edits above {@link #getMinTimestamp}. */
   void addCandidate(Edit edit) {
-    if (edit.firstCounter() == 1) {
-      deviceIdsBySite.put(edit.site(), edit.deviceId());
-    }
+
     if (edit.timestamp() > getMinTimestamp() && edit.wallClockMillis() <= timeMillis) {
       candidates.add(edit.timestamp());
       if (isClockBehind(edit)) {
@@ -89,9 +93,9 @@ final class ClockVote {
       return;
     }
     if (edit.wallClockMillis() <= timeMillis || isClockBehind(edit)) {
-      minCuts.merge(deviceIdsBySite.get(edit.site()), edit.timestamp(), Math::max);
+      minCuts.merge(deviceIds.applyAsInt(edit), edit.timestamp(), Math::max);
     } else {
-      firstLateTimestamps.merge(deviceIdsBySite.get(edit.site()), edit.timestamp(), Math::min);
+      firstLateTimestamps.merge(deviceIds.applyAsInt(edit), edit.timestamp(), Math::min);
       lateTimestamps.add(edit.timestamp());
     }
   }
@@ -103,9 +107,9 @@ final class ClockVote {
     // The cuts from which on, and before which, the clock of a device is right.
     LongArrayList starts = new LongArrayList();
     LongArrayList ends = new LongArrayList();
-    Set<Integer> deviceIds = new HashSet<>(minCuts.keySet());
-    deviceIds.addAll(firstLateTimestamps.keySet());
-    for (int deviceId : deviceIds) {
+    Set<Integer> voterIds = new HashSet<>(minCuts.keySet());
+    voterIds.addAll(firstLateTimestamps.keySet());
+    for (int deviceId : voterIds) {
       long start =
           Math.min(minCuts.getOrDefault(deviceId, Long.MIN_VALUE), early[early.length - 1]);
       long end = firstLateTimestamps.getOrDefault(deviceId, Long.MAX_VALUE);

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import keel.core.Edit;
 import keel.core.FixedVersion;
 import keel.core.Id;
@@ -23,12 +24,16 @@ import keel.core.Version;
  */
 public record DatedVersion(
     long timeMillis, long maxTimestamp, Version version, Version scanned, boolean isAmbiguous) {
-  /** Reads every edit; fails with {@code HISTORY_UNAVAILABLE} if one is not stored. */
-  public static DatedVersion findVersion(History history, long timeMillis) {
-    ClockVote vote = new ClockVote(timeMillis);
+  /**
+   * Reads only the edits after {@code base}, all of whose timestamps are up to the time. Fails with
+   * {@code HISTORY_UNAVAILABLE} if one is not stored.
+   */
+  static DatedVersion findVersion(History history, long timeMillis, Version base) {
+    ClockVote vote = new ClockVote(timeMillis, history.present().createEditSubjects()::getDeviceId);
     Version version =
         selectEdits(
             history,
+            base,
             edit -> {
               vote.addCandidate(edit);
               return edit.timestamp() <= vote.getMinTimestamp();
@@ -58,8 +63,8 @@ public record DatedVersion(
         isAmbiguous);
   }
 
-  /** As {@link #findVersion}, but reads only the new edits unless one of them is early. */
-  public DatedVersion updateVersion(History history) {
+  /** Reads only the new edits, and calls {@code finder} if one of them is early. */
+  public DatedVersion updateVersion(History history, Supplier<DatedVersion> finder) {
     List<Id> earlyEdits = new ArrayList<>();
     forEachEdit(
         history,
@@ -76,14 +81,15 @@ public record DatedVersion(
             version,
             FixedVersion.copyOf(history.present().getVersion()),
             isAmbiguous)
-        : findVersion(history, timeMillis);
+        : finder.get();
   }
 
-  private static Version selectEdits(History history, Predicate<Edit> isSelected) {
-    FixedVersion.Builder version = new FixedVersion.Builder();
+  private static Version selectEdits(History history, Version base, Predicate<Edit> isSelected) {
+    FixedVersion.Builder version = new FixedVersion.Builder(base.countSites());
+    base.forEachSite(version);
     forEachEdit(
         history,
-        FixedVersion.EMPTY,
+        base,
         edit -> {
           if (isSelected.test(edit)) {
             version.accept(edit.site(), edit.lastCounter());

@@ -3,9 +3,12 @@ package keel.storage.past;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -16,12 +19,15 @@ import keel.core.FixedVersion;
 import keel.core.Version;
 import keel.core.document.Document;
 import keel.core.document.DocumentSnapshot;
+import keel.core.state.SiteTable;
+import keel.core.view.Header;
 import keel.storage.StorageException;
 import keel.storage.checkpoint.CheckpointWriter;
 import keel.storage.checkpoint.TableReplay;
 import keel.storage.disk.Disk;
 import keel.storage.file.Failures;
 import keel.storage.segment.SiteRanges;
+import keel.storage.table.RecordTable;
 import keel.storage.table.TableStore;
 import org.jspecify.annotations.Nullable;
 
@@ -45,12 +51,13 @@ public final class StateCache {
   private static final int MAX_INTERNAL_COUNTER_COUNT = 50_000;
 
   /** A stored state, the checkpoint, or the empty state. */
-  private record Base(Version version, Supplier<@Nullable TableStore> opener) {}
+  private record Base(Header header, Supplier<@Nullable TableStore> opener) {}
 
   private final Disk disk;
   private final StateFiles files;
   private final RandomGenerator random;
   private final ExternalReplay.Launcher launcher;
+  private final PeriodicStates periodicStates;
 
   /** The most recently used is last. */
   private final LinkedHashMap<String, PastState> openStates = new LinkedHashMap<>();
@@ -59,6 +66,15 @@ public final class StateCache {
   private volatile boolean isClosed;
 
   public StateCache(Disk disk, RandomGenerator random, ExternalReplay.Launcher launcher) {
+    this(disk, random, launcher, PeriodicStates.DEFAULT);
+  }
+
+  StateCache(
+      Disk disk,
+      RandomGenerator random,
+      ExternalReplay.Launcher launcher,
+      PeriodicStates periodicStates) {
+    this.periodicStates = periodicStates;
     this.launcher = launcher;
     this.disk = disk;
     this.random = random;
@@ -168,9 +184,71 @@ public final class StateCache {
       return addOpenState(key, state);
     } finally {
       if (!isClosed) {
-        Failures.run(() -> files.deleteOtherFiles(listKeptKeys(pinnedKeys)));
+        deleteUnusedStates(history, pinnedKeys);
       }
     }
+  }
+
+  /**
+   * Stores the checkpoint of {@code history} if a replay to it would be long. Must not overlap with
+   * {@link #buildState}.
+   *
+   * @param maxBytes the checkpoint is not stored if its tables are larger
+   */
+  public void storePeriodicState(History history, long maxBytes) {
+    TableStore checkpoint = (TableStore) history.present().getStore();
+    Document document = StateFiles.openDocument(checkpoint);
+    Version version = document.getVersion();
+    if (!document.isComplete()
+        || checkpoint.listTables().stream().mapToLong(RecordTable::getSize).sum() > maxBytes) {
+      return;
+    }
+    // A release or date may be deleted at any time, so only the periodic states count.
+    long minAge =
+        measurePeriodicAges(version).values().stream()
+            .min(Long::compare)
+            .orElseGet(() -> countEditedCounters(document));
+    if (minAge < periodicStates.intervalCounterCount()) {
+      return;
+    }
+    try {
+      Failures.run(
+          () -> {
+            checkOpen();
+            disk.createDirectory();
+            TableStore copy =
+                files.copyTables(
+                    checkpoint, checkpoint.listTables(), new AtomicLong(createFileNumber()));
+            StateFiles.closeDescriptors(copy.listTables());
+            checkOpen();
+            files.commitStore(
+                PeriodicStates.KEY_PREFIX + HexFormat.of().toHexDigits(version.getDigest()), copy);
+          });
+    } finally {
+      if (!isClosed) {
+        Set<String> otherKeys = new HashSet<>(listKeys());
+        otherKeys.removeIf(key -> key.startsWith(PeriodicStates.KEY_PREFIX));
+        deleteUnusedStates(history, otherKeys);
+      }
+    }
+  }
+
+  /** Returns the counters of all sites but the one that has created the manual. */
+  private static long countEditedCounters(Document document) {
+    Version version = document.getVersion();
+    return SiteRanges.subtract(version, FixedVersion.EMPTY).countCounters()
+        - version.getCounter(document.getRootId().site());
+  }
+
+  /** Returns the edits up to {@code timeMillis}; see {@link DatedVersion#findVersion}. */
+  public DatedVersion findDatedVersion(History history, long timeMillis) {
+    long maxClock = ClockVote.computeMinTimestamp(timeMillis);
+    Base base =
+        Failures.call(() -> listBases(history.present().getVersion(), history)).stream()
+            .filter(each -> each.header.clock <= maxClock)
+            .findFirst()
+            .orElseThrow(History::createUnavailable);
+    return DatedVersion.findVersion(history, timeMillis, base.header.version);
   }
 
   /** As {@link #buildState}, on the heap, for a reader that must change no file. */
@@ -253,6 +331,24 @@ public final class StateCache {
     return state;
   }
 
+  private void deleteUnusedStates(History history, Set<String> pinnedKeys) {
+    Set<String> keys = listKeptKeys(pinnedKeys);
+    keys.addAll(periodicStates.selectKeptKeys(measurePeriodicAges(history.present().getVersion())));
+    Failures.run(() -> files.deleteOtherFiles(keys));
+  }
+
+  /** Returns, for each usable periodic state, how many counters of {@code version} it lacks. */
+  private Map<String, Long> measurePeriodicAges(Version version) {
+    Map<String, Long> agesByKey = new HashMap<>();
+    for (String key : Failures.call(files::listUsableKeys)) {
+      Header header = key.startsWith(PeriodicStates.KEY_PREFIX) ? files.readHeader(key) : null;
+      if (header != null) {
+        agesByKey.put(key, SiteRanges.subtract(version, header.version).countCounters());
+      }
+    }
+    return agesByKey;
+  }
+
   private synchronized Set<String> listKeptKeys(Set<String> pinnedKeys) {
     Set<String> keys = new HashSet<>(pinnedKeys);
     keys.addAll(openStates.keySet());
@@ -311,10 +407,10 @@ public final class StateCache {
   /** Returns the states from which a replay reaches {@code version}, the nearest first. */
   private List<Base> listBases(Version version, History history) throws IOException {
     List<Base> bases =
-        new ArrayList<>(List.of(new Base(FixedVersion.EMPTY, () -> TableStore.EMPTY)));
+        new ArrayList<>(List.of(new Base(new Header(new SiteTable()), () -> TableStore.EMPTY)));
     List<String> suspectKeys = files.listSuspectKeys();
     for (String key : files.listUsableKeys()) {
-      Version stored = suspectKeys.contains(key) ? null : files.readVersion(key);
+      Header stored = suspectKeys.contains(key) ? null : files.readHeader(key);
       if (stored != null) {
         bases.add(new Base(stored, () -> files.openStore(key)));
       }
@@ -322,15 +418,15 @@ public final class StateCache {
     TableStore checkpoint = (TableStore) history.present().getStore();
     Document document = StateFiles.openDocument(checkpoint);
     if (document.isComplete()) {
-      bases.add(new Base(document.getVersion(), () -> checkpoint));
+      bases.add(new Base(document.header, () -> checkpoint));
     }
     bases.removeIf(
         base ->
-            !SiteRanges.subtract(base.version, version).isEmpty()
-                || !history.edits().hasEdits(base.version, version));
+            !SiteRanges.subtract(base.header.version, version).isEmpty()
+                || !history.edits().hasEdits(base.header.version, version));
     bases.sort(
         Comparator.comparingLong(
-            base -> SiteRanges.subtract(version, base.version).countCounters()));
+            base -> SiteRanges.subtract(version, base.header.version).countCounters()));
     return bases;
   }
 

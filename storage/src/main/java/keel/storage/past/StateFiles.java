@@ -2,6 +2,7 @@ package keel.storage.past;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -9,11 +10,12 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import keel.core.Version;
 import keel.core.document.Document;
+import keel.core.view.Header;
 import keel.storage.StorageException;
 import keel.storage.checkpoint.Checkpoint;
 import keel.storage.disk.Disk;
+import keel.storage.disk.DiskFile;
 import keel.storage.file.BitErrorCorrector;
 import keel.storage.file.DiskFiles;
 import keel.storage.file.Failures;
@@ -26,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The directory of the cached states. Each state is a {@link Checkpoint} named {@code KEY.state},
- * and shares tables with the state that it was built from. Any thread reads; one writes.
+ * and shares its unchanged tables with other states. Any thread reads; one writes.
  */
 final class StateFiles {
   private static final String SUFFIX = ".state";
@@ -60,10 +62,10 @@ final class StateFiles {
         .toList();
   }
 
-  /** Returns the version of a state, or null if its file is missing or damaged. */
-  @Nullable Version readVersion(String key) {
+  /** Returns the header of a state, or null if its file is missing or damaged. */
+  @Nullable Header readHeader(String key) {
     Checkpoint checkpoint = readCheckpoint(key, _ -> List.of());
-    return checkpoint == null ? null : checkpoint.readVersion();
+    return checkpoint == null ? null : openDocument(checkpoint.store()).header;
   }
 
   /** Opens a state and checks all its bytes. Returns null if a file is missing or damaged. */
@@ -166,6 +168,7 @@ final class StateFiles {
 
   /**
    * Returns {@code store} with a copy in this directory in place of each of {@code foreignTables}.
+   * It writes only the copies that no state has yet.
    */
   TableStore copyTables(TableStore store, List<RecordTable> foreignTables, AtomicLong fileNumbers)
       throws IOException {
@@ -174,10 +177,9 @@ final class StateFiles {
     for (int index = 0; index < tables.size(); index++) {
       if (foreignTables.contains(tables.get(index))) {
         FileNames.Kind kind = index < liveCount ? FileNames.Kind.LIVE : FileNames.Kind.MEMORY;
-        try (TableCopier copier = new TableCopier(disk, kind, fileNumbers.incrementAndGet())) {
-          readTable(tables.get(index), copier::appendBytes);
-          tables.set(index, copier.finish());
-        }
+        RecordTable stored = findCopy(tables.get(index), kind);
+        tables.set(
+            index, stored != null ? stored : writeCopy(tables.get(index), kind, fileNumbers));
       }
     }
     return new TableStore(
@@ -185,6 +187,55 @@ final class StateFiles {
         List.copyOf(tables.subList(0, liveCount)),
         List.copyOf(tables.subList(liveCount, tables.size())),
         true);
+  }
+
+  private RecordTable writeCopy(RecordTable table, FileNames.Kind kind, AtomicLong fileNumbers)
+      throws IOException {
+    try (TableCopier copier = new TableCopier(disk, kind, fileNumbers.incrementAndGet())) {
+      readTable(table, copier::appendBytes);
+      return copier.finish();
+    }
+  }
+
+  /** Returns an intact table of a stored state that has the bytes of {@code table}, or null. */
+  private @Nullable RecordTable findCopy(RecordTable table, FileNames.Kind kind)
+      throws IOException {
+    Set<String> usedNames = new HashSet<>();
+    for (String key : listKeys()) {
+      usedNames.addAll(listTableNames(key));
+    }
+    for (FileNames.Numbered file : FileNames.listNumbered(disk, kind)) {
+      String name = file.toString();
+      RecordTable copy = null;
+      try {
+        if (usedNames.contains(name) && readSize(name) == table.getSize()) {
+          copy = RecordTable.open(disk, name);
+          if (hasSameBytes(table, copy)) {
+            return copy;
+          }
+        }
+      } catch (IOException | StorageException e) {
+        // A damaged copy is not shared. Damage of the original fails the writing of a new copy.
+      }
+      closeDescriptors(copy == null ? List.of() : List.of(copy));
+    }
+    return null;
+  }
+
+  private long readSize(String name) throws IOException {
+    try (DiskFile file = disk.openFile(name, false)) {
+      return file.getSize();
+    }
+  }
+
+  private static boolean hasSameBytes(RecordTable first, RecordTable second) {
+    int blockCount = first.file.getBlockCount();
+    boolean isSame = blockCount == second.file.getBlockCount();
+    for (int block = 0; isSame && block < blockCount; block += COPIED_BLOCK_COUNT) {
+      int end = Math.min(blockCount, block + COPIED_BLOCK_COUNT);
+      isSame = Arrays.equals(first.copyFileRange(block, end), second.copyFileRange(block, end));
+    }
+    return isSame;
   }
 
   void commitStore(String key, TableStore store) throws IOException {

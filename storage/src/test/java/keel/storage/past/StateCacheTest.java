@@ -103,7 +103,7 @@ class StateCacheTest {
     Fixtures.assertFails(
         StorageException.Code.HISTORY_UNAVAILABLE,
         "lacks",
-        () -> DatedVersion.findVersion(captureHistory(joiner), runtime.nowMillis));
+        () -> openCache(disk).findDatedVersion(captureHistory(joiner), runtime.nowMillis - 1));
     assertThat(disk.listFiles()).isEmpty();
 
     fetchHistory(joiner);
@@ -248,18 +248,106 @@ class StateCacheTest {
   }
 
   @Test
+  void statesOfThePresentShareAnUnchangedMemoryArea() throws IOException {
+    Fixtures.save(runtime, origin, new Operation.Delete(Fixtures.getChapter(origin, 1)));
+    runtime.await(origin.writeCheckpoint());
+    StateCache cache = openCache(disk);
+    List<Expected> states = new ArrayList<>();
+    for (int index = 0; index < 3; index++) {
+      Fixtures.saveInserts(runtime, origin, 2);
+      states.add(new Expected(origin.getDocument()));
+      buildState(cache, "s" + index, states.getLast(), origin);
+    }
+    List<String> segmentNames =
+        disk.listFiles().stream().filter(name -> name.endsWith(".memory")).toList();
+    assertThat(segmentNames).hasSize(1);
+    for (int index = 0; index < 3; index++) {
+      states.get(index).assertMatches(openCache(disk).findState("s" + index));
+    }
+
+    disk.flipBit(segmentNames.getFirst(), 8 * 20);
+    Fixtures.saveInserts(runtime, origin, 1);
+    Expected latest = new Expected(origin.getDocument());
+    buildState(cache, "s3", latest, origin);
+    latest.assertMatches(openCache(disk).findState("s3"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void periodicStatesAreFewAndChangeNoDate(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    Replica laptop = joinWithHistory();
+    StateCache cache =
+        new StateCache(disk.mount(), runtime.random.split(), _ -> false, new PeriodicStates(40));
+    List<Long> times = new ArrayList<>();
+    for (int step = 0; step < 60; step++) {
+      // Clocks are up to two minutes behind, and the laptop's edits arrive late.
+      long trueMillis = runtime.nowMillis += 30_000;
+      for (int index = 0; index < 5; index++) {
+        runtime.nowMillis = trueMillis - random.nextInt(3) * 60_000L;
+        editRandomly(random.nextInt(4) == 0 ? laptop : origin, random);
+      }
+      runtime.nowMillis = trueMillis;
+      times.add(trueMillis);
+      if (step % 7 == 0) {
+        Fixtures.sendEdits(runtime, laptop, origin);
+        Fixtures.sendEdits(runtime, origin, laptop);
+      }
+      runtime.await(origin.writeCheckpoint());
+      cache.storePeriodicState(captureHistory(origin), Long.MAX_VALUE);
+    }
+    assertThat(cache.listKeys()).hasSizeBetween(2, 4);
+
+    History history = captureHistory(origin);
+    for (long timeMillis : times.subList(30, 60)) {
+      DatedVersion actual = cache.findDatedVersion(history, timeMillis);
+      DatedVersion expected = DatedVersion.findVersion(history, timeMillis, FixedVersion.EMPTY);
+      assertThat(actual.version().getDigest()).isEqualTo(expected.version().getDigest());
+      assertThat(actual.isAmbiguous()).isEqualTo(expected.isAmbiguous());
+      new Expected(
+              openCache(new MemoryDisk())
+                  .replayOnHeap(expected.version(), history)
+                  .createSnapshot())
+          .assertMatches(cache.replayOnHeap(actual.version(), history));
+    }
+  }
+
+  @Test
+  void periodicStateNeedsEnoughEditsAndSpace() {
+    StateCache cache =
+        new StateCache(disk.mount(), runtime.random.split(), _ -> false, new PeriodicStates(40));
+    cache.storePeriodicState(captureHistory(origin), Long.MAX_VALUE);
+    Fixtures.saveInserts(runtime, origin, 50);
+    runtime.await(origin.writeCheckpoint());
+    cache.storePeriodicState(captureHistory(origin), 100);
+    assertThat(cache.listKeys()).isEmpty();
+
+    cache.storePeriodicState(captureHistory(origin), Long.MAX_VALUE);
+    Fixtures.saveInserts(runtime, origin, 1);
+    runtime.await(origin.writeCheckpoint());
+    cache.storePeriodicState(captureHistory(origin), Long.MAX_VALUE);
+    assertThat(cache.listKeys()).hasSize(1);
+  }
+
+  @Test
   void dateIncludesAnEarlyEditThatArrivesLate() {
     Replica laptop = joinWithHistory();
     long timeMillis = runtime.nowMillis += 1000;
     Fixtures.saveInserts(runtime, laptop, 2);
     runtime.nowMillis++;
     Fixtures.saveInserts(runtime, origin, 2);
-    DatedVersion before = DatedVersion.findVersion(captureHistory(origin), timeMillis);
+    DatedVersion before = openCache(disk).findDatedVersion(captureHistory(origin), timeMillis);
     long expectedDigest = laptop.getDocument().getVersion().getDigest();
     assertThat(before.version().getDigest()).isNotEqualTo(expectedDigest);
 
     Fixtures.sendEdits(runtime, laptop, origin);
-    assertThat(before.updateVersion(captureHistory(origin)).version().getDigest())
+    assertThat(
+            before
+                .updateVersion(
+                    captureHistory(origin),
+                    () -> openCache(disk).findDatedVersion(captureHistory(origin), timeMillis))
+                .version()
+                .getDigest())
         .isEqualTo(expectedDigest);
   }
 
@@ -297,7 +385,11 @@ class StateCacheTest {
     saveAt(timeMillis + 1, 5);
     saveAt(timeMillis - yearMillis, 1);
 
-    assertThat(DatedVersion.findVersion(captureHistory(origin), timeMillis).version().getDigest())
+    assertThat(
+            openCache(disk)
+                .findDatedVersion(captureHistory(origin), timeMillis)
+                .version()
+                .getDigest())
         .isEqualTo(expectedDigest);
   }
 
@@ -313,7 +405,11 @@ class StateCacheTest {
     runtime.nowMillis -= Duration.ofDays(1).toMillis();
     Fixtures.saveInserts(runtime, slow, 10);
     Fixtures.sendEdits(runtime, slow, origin);
-    assertThat(DatedVersion.findVersion(captureHistory(origin), timeMillis).version().getDigest())
+    assertThat(
+            openCache(disk)
+                .findDatedVersion(captureHistory(origin), timeMillis)
+                .version()
+                .getDigest())
         .isEqualTo(expectedDigest);
   }
 
@@ -330,7 +426,11 @@ class StateCacheTest {
     runtime.nowMillis -= Duration.ofDays(1).toMillis();
     Fixtures.saveInserts(runtime, slow, 10);
     Fixtures.sendEdits(runtime, slow, origin);
-    assertThat(DatedVersion.findVersion(captureHistory(origin), timeMillis).version().getDigest())
+    assertThat(
+            openCache(disk)
+                .findDatedVersion(captureHistory(origin), timeMillis)
+                .version()
+                .getDigest())
         .isEqualTo(expectedDigest);
   }
 
@@ -353,10 +453,15 @@ class StateCacheTest {
     Fixtures.saveInserts(runtime, slow, slowEditCount);
     Fixtures.sendEdits(runtime, slow, origin);
 
-    DatedVersion dated = DatedVersion.findVersion(captureHistory(origin), timeMillis);
+    DatedVersion dated = openCache(disk).findDatedVersion(captureHistory(origin), timeMillis);
 
     assertThat(dated.isAmbiguous()).isEqualTo(expectedAmbiguity);
-    assertThat(dated.updateVersion(captureHistory(origin)).isAmbiguous())
+    assertThat(
+            dated
+                .updateVersion(
+                    captureHistory(origin),
+                    () -> openCache(disk).findDatedVersion(captureHistory(origin), timeMillis))
+                .isAmbiguous())
         .isEqualTo(expectedAmbiguity);
   }
 
@@ -376,7 +481,8 @@ class StateCacheTest {
     History history = captureHistory(origin);
     expected.assertMatches(
         openCache(disk)
-            .replayOnHeap(DatedVersion.findVersion(history, timeMillis).version(), history));
+            .replayOnHeap(
+                openCache(disk).findDatedVersion(history, timeMillis).version(), history));
   }
 
   @Test
