@@ -262,11 +262,15 @@ public final class DocumentSnapshot extends StateView {
   }
 
   public ReadMark createReadMark() {
+    NodeOutline outline = new NodeOutline();
     return new ReadMark(
         FixedVersion.copyOf(header.version),
         Set.copyOf(
             Arrays.stream(findIndexed(RecordIndex.RETAINED))
-                .filter(id -> nodes.isVisible(id) && nodes.getNode(id).state == NodeState.RETAINED)
+                .filter(
+                    id ->
+                        nodes.readOutline(id, outline, NodeOutline.Detail.STATE)
+                            && outline.state == NodeState.RETAINED)
                 .mapToObj(header.sites::unpack)
                 .toList()));
   }

@@ -129,7 +129,23 @@ class JoinTest {
   }
 
   @Test
-  void longJoinKeepsItsSourceThroughASilenceOfSeconds() {
+  void longJoinContinuesFromAnotherSourceWithinSecondsOfAKill() {
+    SimulatedCluster cluster = new SimulatedCluster(4, 3);
+    SimulatedPeer founder = cluster.peers.getFirst();
+    founder.makeEdits(100, 20_000);
+    cluster.awaitConvergence();
+    SimulatedPeer joiner = cluster.joinPeer(founder);
+    joiner.accessLink = new AccessLink(0.5, 0);
+    cluster.network.runUntil(() -> joiner.replica.storedChunkCount >= 60, 60_000);
+
+    cluster.killPeer(founder);
+    cluster.network.runFor(6000);
+
+    assertThat(joiner.replica.storedChunkCount).isGreaterThan(65);
+  }
+
+  @Test
+  void longJoinRepeatsNoChunkAfterASilenceOfSeconds() {
     SimulatedCluster cluster = new SimulatedCluster(4, 3);
     SimulatedPeer founder = cluster.peers.getFirst();
     founder.makeEdits(100, 20_000);
