@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * knows no merge rule. Used by one thread at a time.
  */
 public final class ConflictIndex {
+  /** Ordering decodes each node once more, which pays only if many share their ancestors. */
+  private static final int MIN_ORDERED_COUNT = 16;
+
   /** For each node and child list, at least the other nodes whose latest search has read it. */
   private final IdMultimap readers = new IdMultimap();
 
@@ -65,7 +68,7 @@ public final class ConflictIndex {
           stale.addAll(readers.removeKey(change));
         });
     long[] ids = stale.toLongArray();
-    Arrays.sort(ids); // Neighbours share their block and their ancestors.
+    Arrays.sort(ids); // Neighbours share their block.
     repeatSearches(nodes, ids);
   }
 
@@ -96,7 +99,7 @@ public final class ConflictIndex {
   private void repeatSearches(NodeSource source, long[] ids) {
     ReadRecorder nodes = new ReadRecorder(source);
     LongSet searchedIds = new LongOpenHashSet(0);
-    for (long id : ids) {
+    for (long id : ids.length < MIN_ORDERED_COUNT ? ids : orderSearches(source, ids)) {
       if (searchedIds.contains(id)) {
         continue;
       }
@@ -136,6 +139,26 @@ public final class ConflictIndex {
         }
       }
     }
+  }
+
+  /** Omits the nodes whose search has found nothing, and will find nothing. */
+  private long[] orderSearches(NodeSource nodes, long[] ids) {
+    SearchOrder order = new SearchOrder(nodes);
+    LongArrayList missingIds = new LongArrayList(0);
+    for (long id : ids) {
+      Node node = nodes.findFetchedNode(id);
+      if (node == null) {
+        missingIds.add(id);
+      } else if (ConflictFinder.mayHaveConflict(node, nodes.sites)
+          || node.textFamily != id
+          || Joins.hasJoinInFamily(nodes, node)
+          || conflictsById.containsKey(id)
+          || !results.getValues(id).isEmpty()) {
+        order.addNode(node);
+      }
+    }
+    missingIds.addElements(0, order.takeIds());
+    return missingIds.toLongArray();
   }
 
   /** The texts that joins connect are merged together, so one search covers all their nodes. */

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * texts, whose reads a second computation would not repeat, so each has a recorder of its own.
  */
 final class ReadRecorder extends NodeSource {
-  private static final int MAX_CACHED_NODE_COUNT = 4096;
+  private static final int MAX_CACHED_NODE_COUNT = 1024;
 
   private final NodeSource source;
 
