@@ -38,7 +38,9 @@ the [docs](../README.md) describe the present product. Notes on single faults ar
 - [The bytes of a composition](composition-codec.md)
 - [Composed operations](composition.md)
 - [The cost of an open editor's conflict refresh](conflict-cache.md)
+- [The first conflict list of an aged manual](conflict-candidates.md)
 - [Heals and faults on 150 machines with shared Wi-Fi](heal-on-wifi.md)
+- [The bytes of a heavy shift in format 4](heavy-shift-bytes.md)
 - [Where a heal spends its time](heal-time.md)
 - [The HTTP server and the export](http-server.md)
 - [Which JIT compiler a peer uses](jvm-compiler.md)

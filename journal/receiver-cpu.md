@@ -95,3 +95,21 @@ Bytes received by three joiners of each version, without load:
 Six peers sent 28.0 MB in a first `usual` of 10 s, after 5 s of warm-up, and 17.9 MB in the next: one
 download apart. So the figure counted how many downloads fell into the measured seconds; the 37 MB
 of difference are three or four of the 16. Nothing was changed. A comparison needs a warm-up of about 30 s.
+
+## With an editor open, in format 4
+
+One profile of a receiver among four peers, over 25 s within the first 80 s of the usual load, at a load average of 100 to 200. It used 23% of a core; the target is 6%.
+
+| Part | % of the samples |
+| --- | --- |
+| Compilation | 33 |
+| Merging and logging | 12 |
+| Executed forms and events | 10 |
+| Sockets, TLS, HTTP and the rest of the event loop | 19 |
+| Composing the log, and combining compositions | 10 |
+| Collection | 9 |
+| Conflict count | 4 |
+| Checkpoints | 3 |
+
+No part is large enough to reach the target, even without compilation. Events of one interval now share one HTTP chunk; writing a chunk for each had 2.4% of the samples, and the gain was not measured.
+Not built: events only for the sections that an editor shows, which could save a tenth. Larger checkpoints would compose less, but a returning laptop would wait for more edits to be composed on demand.
