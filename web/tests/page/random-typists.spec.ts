@@ -42,8 +42,9 @@ const cases = listSeeds("1-6").flatMap((seed) =>
 /** Undo seeds that show a word fused (106) or divided between two sides (138). See known-issues.md. */
 const KNOWN_FAULT_SEEDS = [106, 138];
 // Seed 38 undoes an Enter at a caret behind which the colleague has started a word.
+// In seed 367, Backspace in a hidden word follows a key that the colleague typed after Enter.
 if (!process.env.KEEL_SEEDS) {
-  for (const seed of [38, ...KNOWN_FAULT_SEEDS]) cases.push({ seed, usesUndo: true });
+  for (const seed of [38, 367, ...KNOWN_FAULT_SEEDS]) cases.push({ seed, usesUndo: true });
 }
 
 for (const { seed, usesUndo } of cases) {

@@ -3,7 +3,8 @@
  * merges a run with a colleague's keys at the same point as if both had been typed offline.
  */
 import { createRandomKey } from "../../api/client";
-import { clampOffset, createTextAnchor, type Anchor, type Position } from "../model/anchors";
+import { clampOffset, createTextAnchor, findCharacters } from "../model/anchors";
+import type { Anchor, Position } from "../model/anchors";
 import { getSibling, hasTextConflict, type PageModel, type PageNode } from "../model/page-model";
 import { findRanges, hasSameCharacters, sliceRuns } from "../model/runs";
 import { isLocalId, type Change, type SeenText } from "../sync/intents";
@@ -112,7 +113,8 @@ export function findHiddenVersion(
   return hiddenEnd > 0 &&
     continuesHidden &&
     (hasTextConflict(node, offset - (anchor.offset - hiddenEnd)) ||
-      (isSplitDisputed && offset === anchor.offset - hiddenEnd))
+      (isSplitDisputed &&
+        findCharacters(model, sliceRuns(seen.runs, hiddenEnd - 1, hiddenEnd)).length === 0))
     ? structuredClone(run.ownVersion)
     : undefined;
 }
