@@ -13,7 +13,7 @@ replayed 14 checker seeds; the other verdicts rest on the tests' source and the 
 
 | Fault | Why it may not stay | Smallest remedy |
 | --- | --- | --- |
-| Typing or undo at one paragraph's start fuses words. Undo seed 27 failed in a run of 44 seeds, and seed 47 in a run of 10; neither is diagnosed, and 47 had passed before | Listed, but in plain use, and no test shows that the sides are whole. | That test, or a fix. |
+| Two typists who undo in one paragraph: 4 of 210 new seeds had a fused or doubled word outside a conflict | [Each cause that was found is fixed](two-typists.md#fresh-undo-seeds), but no series of new seeds was free of them. | New seeds until a series has none. |
 
 `structure` 300044182, in which a restored part passed an insert, [now lists a `changed_order`](intention-runs-tree.md#the-two-silent-seeds).
 [`hot_paragraph`](intention-runs-sides.md) has five doubled tokens in 100,000 histories. Each is a listed side that someone then chooses.
@@ -27,6 +27,7 @@ The Lean replay [checks resumed joins again](replaced-tests.md#two-checks-restor
 | `SourceScopeTest`: an earlier import prints a whole file | Nothing is lost or hidden, and a note names the other topics. The authors' intent is gone, and the fix that was built removed reviewed content. |
 | A side lacks an edge word, or has a partly erased one (`SideRangeSeedsTest`) | Reported. In 200022495 and 200039489, another side has the missing word. A reviewer must combine the sides, as choosing that one drops it. |
 | A side in a joined paragraph keeps `[…]` (`prunedSideInAJoinedParagraphIsReadFromTheHistory`) | Redesign failed: [the replay](archived-sides.md) gave wrong text after a join. It takes about 70 missed deletions. |
+| Two typists' fused, divided or unfinished words (`known-typing-faults.spec.ts`; undo seeds 106 and 138) | Reported: 18 of 210 new seeds. The sides have the characters, but a divided word must be typed again. Only those three tests check that. |
 | A doubled word across competing splits or in a hot paragraph; a doubled mark with three typists | Reported |
 | `splitInsideAGrowingWordLeavesItWhole`; a blank range after two authors' pruning | Reported: a side is whole. |
 | `revertOfAStaleSpliceShowsTheSideThatItHid` | Reported: the conflict stays listed. |

@@ -83,6 +83,44 @@ Two options were rejected unbuilt. A caret at offset 0 puts the colleague's unfi
 
 With all three fixes, each seed passed 3 of 3 runs. `typing-in-conflict.spec.ts` has a reduced case for each cause. The second failed 3 of 3 runs without its fix alone.
 
+## Fresh undo seeds
+
+Undo seed 47 seemed to depend on timing. It depends on the order of the two random site ids, which orders the first two paragraphs, and failed 10 of 16 runs.
+Its conflict was listed, but no side had "A11M" or "AfM" whole. Each fix below was followed by a run of new seeds, which found the next cause.
+
+| Seed | Listed | Cause | Fix |
+| --- | --- | --- | --- |
+| An earlier one | No record | Enter moves a contested line with an insert and a splice. If the undo skipped the splice, it still deleted the only copy. | The new paragraph stays (`hasUnrestoredText`). |
+| 47 | Yes | A join crossed and hid a word's first key. The next key took the junction's space and a new cursor: "A" and "11M". | A key after a hidden one continues its version (`continuesHiddenKey`). |
+| 47 | Yes | A first key omitted a prepended word, but not its author's later keys. No version has that text, so the word was hidden. | Such keys end the omission (`countPrepended`). |
+| 47 | Yes | A skipped undo selected no disputed text, so the next word extended it. | It selects that text, and still does not erase it. |
+| 47 | Yes | Home could not move the caret, so the run continued, and Backspace erased a hidden space. | A caret key ends a hidden run. |
+| 67 | No | End put the caret behind the shown part of a word. The hidden rest returned behind it: "12 Nm5". | The caret skips the revealed part. |
+| 104, 105 | No | Backspace at a colleague's join changed nothing and recorded no step, so Ctrl+Z removed the previous word. | It records an empty step. |
+| 121, 166 | No | The undo of a hidden line's Enter restored the shown caret, behind the colleague's word. | The step records the caret of the own version. |
+| 200, 212 | No | An undo restored a caret at the former end of the text, directly before an appended word. | That is a junction, which now outlasts a typed space. |
+| 322 | As a skip | The undo of a moved line restored it, but skipped the deletion of its new paragraph, so it showed twice. | The removal is repeated (`repeatMovedRemoval`). |
+| 367 | No | Backspace in a word behind a colleague's Enter took their next key for the removed one. The next Enter moved a part of the line, which showed twice. | The word counts as hidden at any offset of the second part. Its Enter can add an empty paragraph, in the listed conflict. |
+
+From seed 47 on, each has a reduced test that failed without its fix, except 367, whose seed is in the suite. No new seeds were run after that fix. One run for each seed, with undo:
+
+| Seeds | Fixes so far | Failures in a listed conflict | Failures outside one |
+| --- | --- | --- | --- |
+| 116 to 175 | None, nor that of seed 27 | 12 of 60 | 2 |
+| 48 to 79 | 27, 47 | 3 of 32 | 1 |
+| 80 to 115 | Also 67, the first cause of 74 | 5 of 36 | 2 |
+| 116 to 175 | Also 104 | 12 of 60 | 2 |
+| 176 to 245 | Also 74, 77, 121 | 5 of 70 | 2 |
+| 246 to 325 | Also 200 | 8 of 80 | 1 |
+| 326 to 385 | Also 322 | 5 of 60 | 1 |
+
+The earlier figure, 2 failures in 54 runs, came mostly from seeds whose faults had been fixed. On seeds 116 to 175, the first fixes changed neither count, and every run of new seeds has found a failure outside a conflict, so more such causes are likely.
+Of those that were traced, seed 72 is a skipped undo that stores the conflict of an unfinished word. In seed 106, a conflict shows an undone word again behind the caret.
+In seed 83, a typist appends words before a colleague's. Most were not traced. In 7 of the 35 listed failures from seed 80 on, a word is divided between sides, so it must be typed again.
+
+Two options were not built. Skipping every undo in a contested paragraph would not have helped the silent cases: the peer's result was right, and the caret was wrong.
+A skipped undo that stores no merge would fix seed 72, but the test for a dispute reads the stored sides.
+
 ## Open
 
 In the other two real-time failures, both users typed in one word, and one pressed Enter. A split stores the merge, so a word stayed unfinished or fused,
