@@ -24,6 +24,9 @@ public final class NodeTable extends NodeSource {
   private static final int MAX_SMALL_ELEMENT_COUNT = 8;
   private static final int MAX_SMALL_TEXT_LENGTH = 512;
 
+  /** A minimized cache grows by one node for this many entries in a record that it decodes. */
+  private static final int ENTRIES_PER_ADDED_NODE = 128;
+
   public final PendingStates pendingStates;
 
   private final NodeBacking backing;
@@ -62,7 +65,14 @@ public final class NodeTable extends NodeSource {
     node = backing.loadNode(id);
     if (node != null) {
       cache.put(id, node);
-      enqueueNode(node, isAncestor || isLikelyReused(node) ? protectedQueue : probationQueue);
+      boolean isProtected = isAncestor || isLikelyReused(node);
+      enqueueNode(node, isProtected ? protectedQueue : probationQueue);
+      if (isProtected) {
+        protectedCapacity =
+            Math.min(
+                PROTECTED_CAPACITY,
+                protectedCapacity + node.getEntries().length / ENTRIES_PER_ADDED_NODE);
+      }
       if (pendingStates.contains(id)) {
         touch(node);
         pendingStates.moveTo(node);
@@ -236,7 +246,10 @@ public final class NodeTable extends NodeSource {
     endTransaction();
   }
 
-  /** From now on keeps few nodes between transactions, as in a scan that seldom returns to one. */
+  /**
+   * From now on keeps few nodes between transactions, as in a scan that seldom returns to one. The
+   * cache grows again if the ancestors are costly to decode, as after months of moves.
+   */
   public void minimizeCache() {
     protectedCapacity = PROBATION_CAPACITY;
   }
