@@ -16,7 +16,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import keel.core.ArchiveUnavailableException;
 import keel.core.Difference;
+import keel.core.Edit;
 import keel.core.EditRange;
 import keel.core.EmptyNodeStore;
 import keel.core.FixedVersion;
@@ -123,11 +125,7 @@ class CompositionTest {
   void consecutiveCompositionsAreSentInOrderAndMergedAndReplayedTogether() {
     Replica laptop = joinWithHistory(origin, laptopDisk);
     saveInserts(runtime, origin, 600);
-    List<byte[]> compositions =
-        readDifference(origin, laptop.getSendableVersion()).stream()
-            .filter(Difference.Composition.class::isInstance)
-            .map(step -> ((Difference.Composition) step).bytes())
-            .toList();
+    List<byte[]> compositions = readCompositions(origin, laptop.getSendableVersion());
     assertThat(compositions).hasSizeGreaterThan(5);
 
     mergeTogether(laptop, compositions).forEach(runtime::await);
@@ -138,6 +136,49 @@ class CompositionTest {
     catchUp(origin, laptop);
     catchUp(laptop, origin);
     assertSameState(laptop, origin);
+  }
+
+  @Test
+  void editsBetweenTheTasksOfALongCommitSurviveAKillAndAreLoggedOnce() {
+    Replica laptop = joinWithHistory(origin, laptopDisk);
+    Version before = FixedVersion.copyOf(laptop.getSendableVersion());
+    saveInserts(runtime, origin, 1500);
+    List<Edit> overlapping = Fixtures.readMissing(runtime, origin, before).subList(0, 1);
+    List<CompletableFuture<Void>> merges = mergeTogether(laptop, readCompositions(origin, before));
+    List<CompletableFuture<EditReceipt>> saves = new ArrayList<>();
+    int refusalCount = 0;
+    long logCount = countLogs(laptopDisk);
+
+    while (!merges.getLast().isDone()) {
+      while (!runtime.ownerTasks.isEmpty()) {
+        runtime.ownerTasks.remove().run();
+      }
+      for (int count = 0; count < 5; count++) {
+        saves.add(Fixtures.submitInsert(laptop, "saved meanwhile", null));
+      }
+      if (countLogs(laptopDisk) > logCount && !merges.getLast().isDone()) {
+        assertThatThrownBy(() -> laptop.appendRemoteEdits(overlapping))
+            .isInstanceOf(ArchiveUnavailableException.class);
+        refusalCount++;
+        Document recovered =
+            Fixtures.open(createRuntime(2), laptopDisk.copyAfterKill()).getDocument();
+        assertThat(recovered.getNodeCount()).isGreaterThan(laptop.getDocument().getNodeCount());
+      }
+      if (!runtime.workerTasks.isEmpty()) {
+        runtime.workerTasks.removeFirst().run();
+      }
+    }
+
+    merges.forEach(runtime::await);
+    saves.forEach(runtime::await);
+    assertThat(refusalCount).isPositive();
+    assertSameState(Fixtures.open(runtime, laptopDisk.copyAfterKill()), laptop);
+    catchUp(origin, laptop);
+    catchUp(laptop, origin);
+    assertSameState(laptop, origin);
+    fetchHistory(origin, laptop);
+    assertThat(laptop.listHistoryGaps()).isEmpty();
+    assertVerifies(laptopDisk);
   }
 
   @Test
@@ -550,6 +591,17 @@ class CompositionTest {
     return Stream.generate(() -> runtime.await(cursor.readNext()))
         .takeWhile(Objects::nonNull)
         .toList();
+  }
+
+  private List<byte[]> readCompositions(Replica source, Version held) {
+    return readDifference(source, held).stream()
+        .filter(Difference.Composition.class::isInstance)
+        .map(step -> ((Difference.Composition) step).bytes())
+        .toList();
+  }
+
+  private static long countLogs(MemoryDisk disk) {
+    return disk.listFiles().stream().filter(name -> name.endsWith(".wal")).count();
   }
 
   private List<Difference> catchUp(Replica source, Replica target) {

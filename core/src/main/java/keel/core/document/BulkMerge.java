@@ -2,6 +2,9 @@ package keel.core.document;
 
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import keel.core.Edit;
+import keel.core.codec.Composer;
 import keel.core.codec.EncodedComposition;
 
 /**
@@ -12,12 +15,14 @@ import keel.core.codec.EncodedComposition;
 public final class BulkMerge {
   private final Document document;
   private final Transaction fork;
-  private final List<EncodedComposition> compositions;
+
+  /** What the next {@link #mergeBlocks} merges. */
+  private Supplier<List<EncodedComposition>> pending;
 
   BulkMerge(Document document, Transaction fork, List<EncodedComposition> compositions) {
     this.document = document;
     this.fork = fork;
-    this.compositions = compositions;
+    pending = () -> compositions;
   }
 
   /** Validates, transforms and applies all steps. Throws as {@link Document#merge} does. */
@@ -35,10 +40,25 @@ public final class BulkMerge {
    */
   public void mergeBlocks(Consumer<CompositionMerge> runner) {
     fork.nodes.minimizeCache();
-    for (List<EncodedComposition> group : CompositionMerge.groupCompositions(compositions)) {
+    for (List<EncodedComposition> group : CompositionMerge.groupCompositions(pending.get())) {
       runner.accept(new CompositionMerge(fork, group));
     }
     fork.nodes.evictAllNodes();
+  }
+
+  /**
+   * Call it on the document's thread after {@link #mergeBlocks}. If the fork lacks {@code minCount}
+   * or more edits of the document, has a further {@link #mergeBlocks} merge them, and returns true.
+   * {@link #commit} would otherwise block that thread for them.
+   */
+  public boolean addRecentEdits(int minCount) {
+    List<Edit> edits = document.listEditsSinceFork(fork);
+    if (edits.size() < minCount || !document.isComplete()) {
+      return false;
+    }
+    fork.header.sites.extendView(document.getNodes().sites);
+    pending = () -> List.of(Composer.composeEdits(edits));
+    return true;
   }
 
   /** Does all work on the document's thread. A failure changes nothing. */

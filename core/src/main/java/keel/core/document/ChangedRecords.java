@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * A map from node ids to records that is cheap to copy. It is a radix tree, because neighbouring
  * nodes have nearly consecutive ids. A <i>leaf</i> covers 64 ids: it is their bitmap, followed by
  * the addresses in a {@link RecordArena}. A <i>page</i> has 64 leaves. Copies share both, and a
- * write copies the leaf and a shared page. Each copy is used by one thread at a time.
+ * write copies a shared leaf or page. Each copy is used by one thread at a time.
  */
 final class ChangedRecords {
   /** Receives the entries of the map. */
@@ -22,9 +22,20 @@ final class ChangedRecords {
     void accept(long id, long address);
   }
 
-  /** Only the map whose {@link #writeToken} it has may change it. */
-  @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  private record Page(Object writeToken, long[][] leaves) {}
+  private static final class Page {
+    /** Only the map that has this token may change the page. */
+    final Object writeToken;
+
+    final long[][] leaves;
+
+    /** Has a bit for each leaf that no other page shares. */
+    long exclusiveLeaves;
+
+    Page(Object writeToken, long[][] leaves) {
+      this.writeToken = writeToken;
+      this.leaves = leaves;
+    }
+  }
 
   private static final int LEAF_SHIFT = 6;
   private static final int PAGE_SHIFT = 12;
@@ -71,18 +82,15 @@ final class ChangedRecords {
   }
 
   void put(long id, byte[] record) {
-    long[][] leaves = getWritableLeaves(id);
-    long[] leaf = leaves[getLeafIndex(id)];
+    long[] leaf = getWritableLeaf(id);
     int slot = getSlot(leaf, id);
-    boolean isPresent = hasId(leaf, id);
-    long[] updated = Arrays.copyOf(leaf, leaf.length + (isPresent ? 0 : 1));
-    if (!isPresent) {
-      System.arraycopy(leaf, slot, updated, slot + 1, leaf.length - slot);
-      updated[0] |= 1L << id;
+    if (!hasId(leaf, id)) {
+      System.arraycopy(leaf, slot, leaf, slot + 1, 1 + Long.bitCount(leaf[0]) - slot);
+      leaf[slot] = RecordArena.NO_ADDRESS;
+      leaf[0] |= 1L << id;
       size++;
     }
-    updated[slot] = arena.replaceRecord(isPresent ? leaf[slot] : RecordArena.NO_ADDRESS, record);
-    leaves[getLeafIndex(id)] = updated;
+    leaf[slot] = arena.replaceRecord(leaf[slot], record);
   }
 
   /** Returns the records that were written after {@code earlier} was copied, in a new arena. */
@@ -139,13 +147,22 @@ final class ChangedRecords {
     return pages.getOrDefault(id >>> PAGE_SHIFT, EMPTY_PAGE);
   }
 
-  private long[][] getWritableLeaves(long id) {
+  /** Returns a leaf that no other map shares, with room for {@code id}. */
+  private long[] getWritableLeaf(long id) {
     Page page = getPage(id);
     if (!page.writeToken.equals(writeToken)) {
       page = new Page(writeToken, page.leaves.clone());
       pages.put(id >>> PAGE_SHIFT, page);
     }
-    return page.leaves;
+    int index = getLeafIndex(id);
+    long[] leaf = page.leaves[index];
+    int length = 1 + Long.bitCount(leaf[0] | 1L << id);
+    if ((page.exclusiveLeaves >>> index & 1) == 0 || length > leaf.length) {
+      leaf = Arrays.copyOf(leaf, Math.min(1 + Long.SIZE, length + length / 2));
+      page.leaves[index] = leaf;
+      page.exclusiveLeaves |= 1L << index;
+    }
+    return leaf;
   }
 
   private static int getLeafIndex(long id) {

@@ -221,15 +221,7 @@ public final class Document extends StateView {
    * @throws ArchiveUnavailableException if it needs an archived node that is not fetched
    */
   public void merge(EncodedComposition composition) {
-
-    BulkMerge merge = startMerge(List.of(composition), transaction.observer);
-    try {
-      merge.mergeBlocks();
-
-      merge.commit();
-    } finally {
-      merge.abort();
-    }
+    startMerge(List.of(composition), transaction.observer).mergeAndCommit();
   }
 
   /** As {@link #merge}, but another thread does the work. */
@@ -398,9 +390,8 @@ public final class Document extends StateView {
   /** Switches to the state of {@code fork}, and transforms the edits that it lacks against it. */
   void adoptFork(Transaction fork) {
     checkNoPendingEdit();
-    List<Edit> edits = Objects.requireNonNull(editsSinceFork, "no fork is open");
+    List<Edit> edits = listEditsSinceFork(fork);
     closeFork();
-    edits.removeIf(edit -> fork.header.version.contains(edit.getId()));
     transaction.exchangeState(fork);
     ChangeListener ownListener = listener;
     listener = null; // It has seen these edits.
@@ -412,6 +403,13 @@ public final class Document extends StateView {
     } finally {
       listener = ownListener;
     }
+  }
+
+  /** Returns the edits that {@code fork}, which no other thread is using, lacks. */
+  List<Edit> listEditsSinceFork(Transaction fork) {
+    return Objects.requireNonNull(editsSinceFork, "no fork is open").stream()
+        .filter(edit -> !fork.header.version.contains(edit.getId()))
+        .toList();
   }
 
   void closeFork() {

@@ -29,12 +29,19 @@ public final class SiteTable {
   /** Returns a table of the present sites that another thread may read while this one grows. */
   public SiteTable createView() {
     SiteTable view = new SiteTable();
-    view.sites = sites;
-    view.startTimestamps = startTimestamps;
-    view.deviceIds = deviceIds;
-    view.slots = slots;
-    view.size = size;
+    view.extendView(this);
     return view;
+  }
+
+  /**
+   * Adds the present sites of {@code source} to this view of it, which no other thread is using.
+   */
+  public void extendView(SiteTable source) {
+    sites = source.sites;
+    startTimestamps = source.startTimestamps;
+    deviceIds = source.deviceIds;
+    slots = source.slots;
+    size = source.size;
   }
 
   public int size() {

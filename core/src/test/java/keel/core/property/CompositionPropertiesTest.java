@@ -76,6 +76,10 @@ class CompositionPropertiesTest {
           receiver.receiveMessages(receiver.listMissing(history.replicas.get(2)));
           history.editRandomly(receiver);
           work.join();
+          if (history.random.nextBoolean() && merge.addRecentEdits(1)) {
+            history.editRandomly(receiver);
+            merge.mergeBlocks();
+          }
           assertEqualsDelivery(receiver.document, listEdits(receiver.log));
 
           merge.commit();

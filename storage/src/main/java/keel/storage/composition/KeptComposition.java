@@ -2,6 +2,7 @@ package keel.storage.composition;
 
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.util.function.Supplier;
 import keel.core.ByteReader;
 import keel.core.ByteWriter;
 import keel.core.Difference;
@@ -38,8 +39,8 @@ public final class KeptComposition {
 
   private volatile @Nullable Summary summary;
 
-  /** The content of the file, until it is written. */
-  private volatile byte @Nullable [] unwritten;
+  /** Encodes the content of the file, until it is written. That copies the composition twice. */
+  private volatile @Nullable Supplier<byte[]> unwritten;
 
   private volatile long fileBytes = -1;
   private volatile boolean isLost;
@@ -51,12 +52,17 @@ public final class KeptComposition {
 
   KeptComposition(FileNames.Numbered name, SiteRanges ranges, Difference.Composition composition) {
     this(name);
+    byte[] encodedRanges = ranges.encode();
+    unwritten = () -> encodeContent(encodedRanges, composition);
+  }
+
+  private static byte[] encodeContent(byte[] ranges, Difference.Composition composition) {
     ByteWriter writer = new ByteWriter(composition.bytes().length + 256);
-    Encodings.writeField(writer, ranges.encode());
+    Encodings.writeField(writer, ranges);
     Encodings.writeField(writer, SiteRanges.of(composition.range()).encode());
     writer.writeVarint(composition.editCount());
     Encodings.writeField(writer, composition.bytes());
-    unwritten = FileFormat.COMPOSITION.encodeEnvelope(writer.toByteArray());
+    return FileFormat.COMPOSITION.encodeEnvelope(writer.toByteArray());
   }
 
   /**
@@ -78,12 +84,12 @@ public final class KeptComposition {
 
   /** Returns null if the file is deleted or damaged, or holds an incomplete state of format 2. */
   public Difference.@Nullable Composition read(Disk disk) throws IOException {
-    byte[] content = unwritten;
+    Supplier<byte[]> content = unwritten;
     try {
       ByteReader reader =
           FileFormat.COMPOSITION.decodeEnvelope(
               name.toString(),
-              content != null ? content : DiskFiles.readFile(disk, name.toString()));
+              content != null ? content.get() : DiskFiles.readFile(disk, name.toString()));
       byte[] ranges = Encodings.readField(reader);
       SiteRanges composed = SiteRanges.decode(Encodings.readField(reader));
       int editCount = reader.readInt(Integer.MAX_VALUE);
@@ -126,8 +132,9 @@ public final class KeptComposition {
 
   /** The file's name is durable after the next sync of the directory. */
   void writeFile(Disk disk) throws IOException {
-    byte[] content = unwritten;
-    if (content != null) {
+    Supplier<byte[]> encoder = unwritten;
+    if (encoder != null) {
+      byte[] content = encoder.get();
       DiskFiles.replaceFile(disk, name.toString(), content);
       fileBytes = content.length;
       unwritten = null;

@@ -54,6 +54,8 @@ final class EditAppender {
   /** While a checkpoint is being installed: the local edits that the new document will need. */
   private @Nullable List<Edit> editsDuringInstall;
 
+  private SiteRanges hiddenEdits = new SiteRanges();
+
   /** By idempotency key, the large edits that are still being built. */
   private final Map<String, CompletableFuture<EditReceipt>> unbuiltEdits = new HashMap<>();
 
@@ -273,6 +275,9 @@ final class EditAppender {
       return;
     }
     checkAcceptsRemoteEdits();
+    if (!hiddenEdits.isEmpty() && newEdits.stream().anyMatch(hiddenEdits::contains)) {
+      throw new ArchiveUnavailableException("a composition is being logged; retry after it");
+    }
     try {
       log.reserveSpace(newEdits, 0);
     } catch (IOException e) {
@@ -334,6 +339,13 @@ final class EditAppender {
   /** Records the received edits of the latest log record. */
   void addUnsyncedEdits(SiteRanges ranges) {
     commits.addRemoteEdits(log.getLastTicket(), ranges);
+  }
+
+  /**
+   * Sets the edits that a {@link CompositionCommit} has logged, and that must not be logged again.
+   */
+  void setHiddenEdits(SiteRanges ranges) {
+    hiddenEdits = ranges;
   }
 
   void checkAcceptsRemoteEdits() {
