@@ -40,6 +40,7 @@ public final class BulkMerge {
    */
   public void mergeBlocks(Consumer<CompositionMerge> runner) {
     fork.nodes.minimizeCache();
+    fork.records.startScan();
     for (List<EncodedComposition> group : CompositionMerge.groupCompositions(pending.get())) {
       runner.accept(new CompositionMerge(fork, group));
     }

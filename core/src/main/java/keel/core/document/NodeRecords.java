@@ -32,6 +32,7 @@ final class NodeRecords implements NodeBacking {
   private final NodeDecoder decoder;
   private NodeStore store;
   private RecordCursor cursor;
+  private boolean isScanning;
   private ChangedRecords changes;
   private UnlistedChanges unlisted = new UnlistedChanges();
 
@@ -63,6 +64,11 @@ final class NodeRecords implements NodeBacking {
     return copy;
   }
 
+  /** From now on loads nodes through a cursor, which suits ids that mostly ascend. */
+  void startScan() {
+    isScanning = true;
+  }
+
   NodeStore getStore() {
     return store;
   }
@@ -85,7 +91,7 @@ final class NodeRecords implements NodeBacking {
 
   @Override
   public @Nullable Node loadNode(long id) {
-    ByteReader record = openRecord(id);
+    ByteReader record = openRecord(id, isScanning);
     if (record == null && header.isProvisional) {
       throw new ArchiveUnavailableException(
           "node " + header.sites.unpack(id) + " is on no peer that this one has met");
@@ -103,13 +109,13 @@ final class NodeRecords implements NodeBacking {
 
   @Override
   public int @Nullable [] readPlacementKey(long id) {
-    ByteReader record = openRecord(id);
+    ByteReader record = openRecord(id, isScanning);
     return record == null ? null : decoder.readPlacementKey(id, record);
   }
 
   @Override
   public boolean readOutline(long id, NodeOutline outline, NodeOutline.Detail detail) {
-    ByteReader record = openRecord(id);
+    ByteReader record = openRecord(id, /* usesCursor= */ true);
     if (record == null) {
       return false;
     }
@@ -171,9 +177,13 @@ final class NodeRecords implements NodeBacking {
   }
 
   /** The result is valid until the next read, and the state in it may be outdated. */
-  private @Nullable ByteReader openRecord(long id) {
+  private @Nullable ByteReader openRecord(long id, boolean usesCursor) {
     ByteReader changed = changes.openRecord(id);
-    return changed != null ? changed : cursor.openRecord(id);
+    if (changed != null || usesCursor) {
+      return changed != null ? changed : cursor.openRecord(id);
+    }
+    byte[] stored = store.readRecord(id);
+    return stored == null ? null : new ByteReader(stored);
   }
 
   private byte[] applyState(long id, byte[] record) {

@@ -71,7 +71,7 @@ public final class NodeTable extends NodeSource {
         protectedCapacity =
             Math.min(
                 PROTECTED_CAPACITY,
-                protectedCapacity + node.getEntries().length / ENTRIES_PER_ADDED_NODE);
+                protectedCapacity + countEntries(node) / ENTRIES_PER_ADDED_NODE);
       }
       if (pendingStates.contains(id)) {
         touch(node);
@@ -140,7 +140,10 @@ public final class NodeTable extends NodeSource {
       if (id == PackedIds.NONE) {
         return null;
       }
-      parent = getOwner(requireNode(id, findNode(id, true)), node.placement.key());
+      Node family = requireNode(id, findNode(id, true));
+      long owner =
+          KeyRange.findOwner(family, EntryKind.CHILD_BOUNDARY, node.placement.key(), sites);
+      parent = owner == id ? family : requireNode(owner, findNode(owner, true));
       node.knownParent = parent;
       node.knownParentVersion = parent.childRangeVersion;
     }
@@ -281,8 +284,12 @@ public final class NodeTable extends NodeSource {
   }
 
   private static boolean isCostlyToLoad(Node node) {
-    return node.getChildCount() + node.getEntries().length > MAX_SMALL_ELEMENT_COUNT
+    return node.getChildCount() + countEntries(node) > MAX_SMALL_ELEMENT_COUNT
         || node.text.length() > MAX_SMALL_TEXT_LENGTH;
+  }
+
+  private static int countEntries(Node node) {
+    return node.getEntries().length + node.getInheritedEntries().size();
   }
 
   private void endTransaction() {

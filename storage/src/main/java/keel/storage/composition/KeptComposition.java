@@ -122,6 +122,15 @@ public final class KeptComposition {
     return composition;
   }
 
+  /** Returns whether {@code other} combines the logs of this composition with further ones. */
+  boolean isCombinedIn(KeptComposition other) {
+    return name.part() == KeptCompositions.WHOLE_PART
+        && other.name.part() == KeptCompositions.WHOLE_PART
+        && other.name.number() <= name.number()
+        && name.lastNumber() <= other.name.lastNumber()
+        && !other.name.equals(name);
+  }
+
   boolean isLost() {
     return isLost;
   }

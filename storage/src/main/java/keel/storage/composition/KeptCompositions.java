@@ -28,13 +28,16 @@ import org.jspecify.annotations.Nullable;
  */
 public final class KeptCompositions {
   /** The part in the name of a composition of whole logs. */
-  private static final int WHOLE_PART = 0;
+  static final int WHOLE_PART = 0;
 
   /** Higher parts number the pieces of a long log. */
   static final int RECEIVED_PART = 1;
 
-  /** Holds a heavy shift twice. Older edits are composed on demand. */
-  private static final long MAX_TOTAL_BYTES = 48 << 20;
+  /** Holds a month of 200,000 edits a working day. Older edits are composed on demand. */
+  private static final long MAX_TOTAL_BYTES = 128 << 20;
+
+  /** The inputs of a combined composition stay only among the newest files of this size. */
+  private static final long MAX_RECENT_BYTES = 32 << 20;
 
   private static final int MAX_FILE_COUNT = 512;
 
@@ -149,10 +152,14 @@ public final class KeptCompositions {
         kept -> !kept.isWritten() || gaps.stream().anyMatch(gap -> kept.fillsGap(gap.sequence())));
     files.sort(Comparator.comparingLong(kept -> -kept.name.lastNumber()));
     long totalBytes = 0;
-    for (int index = 0; index < files.size(); index++) {
-      KeptComposition kept = files.get(index);
+    int fileCount = 0;
+    for (KeptComposition kept : files) {
+      if (totalBytes > MAX_RECENT_BYTES && files.stream().anyMatch(kept::isCombinedIn)) {
+        delete(kept);
+        continue;
+      }
       totalBytes += kept.measureFile(disk);
-      if (kept.isLost() || totalBytes > MAX_TOTAL_BYTES || index >= MAX_FILE_COUNT) {
+      if (kept.isLost() || totalBytes > MAX_TOTAL_BYTES || ++fileCount > MAX_FILE_COUNT) {
         delete(kept);
       }
     }
