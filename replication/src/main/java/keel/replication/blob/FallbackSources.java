@@ -35,7 +35,8 @@ final class FallbackSources {
       long key = keys.isEmpty() ? UNKNOWN_KEY : keys.firstLong();
       Offer offer = offers.get(connection);
       if (isPaused
-          || connection.isInTree() || connection.defersToGateway(TREE_TIMEOUT_MILLIS)
+          || connection.isInTree()
+          || connection.defersToGateway(TREE_TIMEOUT_MILLIS)
           || (keys.isEmpty() && !inventory.awaitsComparison(connection))
           || isOfferedByTree(key)) {
         restartTimeout(connection);

@@ -129,7 +129,8 @@ final class Heartbeats {
     return !connection.isFar()
         || !context.replica.hasManual()
         || Math.min(context.getMillis() - changeMillis, connection.getAgeMillis()) < ACTIVE_MILLIS
-        || connection.isTransferring() || connection.defersToGateway(Tuning.FALLBACK_MILLIS)
+        || connection.isTransferring()
+        || connection.defersToGateway(Tuning.FALLBACK_MILLIS)
         || connection.isSuspect();
   }
 

@@ -18,11 +18,7 @@ public final class SubflowDialer {
   /** See journal/zones.md for the rates with other counts. */
   private static final int SUBFLOW_COUNT = Integer.getInteger("keel.replication.subflows", 8);
 
-  private static final long MIN_TRANSFER_MILLIS = 300;
-
-  /** About the bytes of the handshakes. */
-  private static final int MIN_TRANSFER_BYTES = 48 << 10;
-
+  private static final long MAX_QUEUE_MILLIS = 150;
   private static final long REDIAL_MILLIS = 15_000;
 
   private final Context context;
@@ -33,16 +29,21 @@ public final class SubflowDialer {
     this.overlay = overlay;
   }
 
-  /** Closes stalled subflows, and dials the missing ones. */
-  public void updateSubflows(Transport transport) {
+  public void closeStalledSubflows() {
+    for (Connection primary : context.neighbors) {
+      primary.subflows.closeStalled(Tuning.FALLBACK_MILLIS + 8 * primary.roundTrip.getMinMillis());
+    }
+  }
+
+  public void dialSubflows(Transport transport) {
     long now = context.getMillis();
     for (Connection primary : context.neighbors) {
-      long roundTripMillis = primary.roundTrip.getMinMillis();
-      primary.subflows.closeStalled(Tuning.FALLBACK_MILLIS + 8 * roundTripMillis);
+
       if (primary.dialed != null
           && primary.distance.isLong()
           && !primary.isSuspect()
-          && primary.hasTransferred(MIN_TRANSFER_MILLIS, MIN_TRANSFER_BYTES)
+          && primary.hasLargeTransfer()
+          && isDistant(primary)
           && now >= primary.subflowDialMillis + REDIAL_MILLIS) {
         primary.subflowDialMillis = now;
         for (int count = primary.subflows.getCount(); count < SUBFLOW_COUNT; count++) {
@@ -53,6 +54,12 @@ public final class SubflowDialer {
         }
       }
     }
+  }
+
+  /** The queue of a busy Wi-Fi makes all links of a laptop long, and handshakes would add to it. */
+  private boolean isDistant(Connection primary) {
+    return primary.roundTrip.getMinMillis() >= MAX_QUEUE_MILLIS
+        || context.neighbors.stream().anyMatch(other -> !other.isFar());
   }
 
   /** Names the link to which {@code subflow} belongs. */

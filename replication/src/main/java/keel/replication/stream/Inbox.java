@@ -27,7 +27,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Inbox {
 
-  /** After this time, further edits behind a marker are cheaper as a composition. */
+  /**
+   * After this time, further edits behind a marker are cheaper as a composition. A long link adds
+   * the round trips of a download, or its stream would never resume.
+   */
   private static final long MAX_BLOCKED_MILLIS = 400;
 
   public final Connection connection;
@@ -116,7 +119,8 @@ public final class Inbox {
     return hasCaughtUp
         && (items.isEmpty()
             || !connection.isInTree()
-            || (context.getMillis() - progressMillis < MAX_BLOCKED_MILLIS
+            || (context.getMillis() - progressMillis
+                    < MAX_BLOCKED_MILLIS + 3 * connection.getRecoveryMillis()
                 && (editBytes < Outbox.MAX_EDIT_BYTES || items.peek() instanceof Edits)));
   }
 

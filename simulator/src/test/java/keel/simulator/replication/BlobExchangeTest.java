@@ -43,6 +43,18 @@ class BlobExchangeTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void eachBlobCrossesTheLinkBetweenSitesOnce(int authorZone) {
+    SimulatedSites sites = new SimulatedSites(1, 8, 8, new AccessLink(1, 700));
+    sites.cluster.peers.forEach(this::getBlobs);
+    sites.network.runFor(30_000);
+    sites.listPeers(authorZone).forEach(peer -> getBlobs(peer).addBlob(1_000_000));
+
+    assertThat(sites.countBytes(() -> awaitBlobs(sites.cluster, 120_000)))
+        .isLessThan(8_000_000 * 5 / 4);
+  }
+
+  @ParameterizedTest
   @CsvSource({"0, false", "1, false", "2, false", "0, true", "1, true", "2, true"})
   void blobsBypassARelayThatCannotStoreThem(int relayIndex, boolean isAddedOffline) {
     SimulatedCluster cluster = createCluster(1, 3);

@@ -129,7 +129,7 @@ class SitesTest {
 
   @Test
   void uploadSurvivesTheResetOfItsSubflows() {
-    SimulatedSites sites = new SimulatedSites(1, 1, 1, new AccessLink(8, 80));
+    SimulatedSites sites = new SimulatedSites(1, 1, 1, new AccessLink(8, 160));
     SimulatedPeer receiver = sites.cluster.peers.getLast();
     sites.cluster.peers.getFirst().makeEdit(5_000_000, 5_000_000);
     sites.network.runUntil(
