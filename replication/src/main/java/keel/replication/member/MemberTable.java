@@ -137,7 +137,16 @@ public final class MemberTable {
   }
 
   private static boolean isLater(Sighting sighting, @Nullable Sighting known) {
-    return known == null || sighting.lastSeenMillis() > known.lastSeenMillis();
+    // A stored sighting lacks the zone, and the gossip of the same sighting has a rounded time.
+    boolean addsZone =
+        known != null
+            && known.placement().zoneId() == 0
+            && sighting.placement().zoneId() != 0
+            && sighting.idCount() == known.idCount()
+            && sighting.needsUpgrade() == known.needsUpgrade()
+            && sighting.getIdentity() == known.getIdentity();
+    return known == null
+        || sighting.lastSeenMillis() > known.lastSeenMillis() - (addsZone ? SUPERSEDED_MILLIS : 0);
   }
 
   private boolean lacksKnownKey(Sighting sighting) {

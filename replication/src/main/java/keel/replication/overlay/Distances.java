@@ -51,6 +51,8 @@ final class Distances {
       if (member != null && neighbor.distance.isMeasuredNarrow() && !isNarrow(member)) {
         member.narrowMillis = context.getMillis();
         narrowMillis = member.narrowMillis;
+      }
+      if (member != null && isNarrow(member)) { // The zones separate only after the measurement.
         recordFarZone(member);
       }
     }

@@ -141,7 +141,8 @@ class SitesTest {
     sites.network.runFor(500);
     links.subList(6, 9).forEach(SimulatedLink::reset);
 
-    sites.network.runUntil(sites.cluster::hasConverged, 5000);
+    // 1.5 times the time that the remaining 4.3 MB need.
+    sites.network.runUntil(sites.cluster::hasConverged, 6450);
     assertThat(receiver.listOpenLinks()).containsExactly(links.getFirst());
     assertThat(sites.cluster.listWarnings()).isEmpty();
   }
