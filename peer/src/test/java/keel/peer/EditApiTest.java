@@ -301,7 +301,7 @@ class EditApiTest {
     "/edits/nothing, 404, unknown_edit, nothing",
     "/edits/1-1?waitMs=10, 404, unknown_edit, 1-1",
     "/edits/1-1?waitMs=soon, 400, bad_request, waitMs",
-    "/export?format=pdf, 400, bad_request, jsonl",
+    "/export?format=rtf, 400, bad_request, jsonl",
     "/export?scope=some, 400, bad_request, manual",
     "/memory?cursor=x, 400, bad_request, cursor",
     "/conflicts?limit=0, 400, bad_request, limit",

@@ -54,7 +54,7 @@ class UsageTest {
           """
           exprt                                                       | Did you mean: keel export
           export                                                      | --data
-          export --data new --format pdf                              | pdf
+          export --data new --format rtf                              | rtf
           serve --data new --listen 7700                              | expected HOST:PORT
           serve --data new --join a --join-file b                     | mutually exclusive
           cluster --data new --peers 0                                | --peers is 0, expected 1 to
