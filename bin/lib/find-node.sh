@@ -38,3 +38,17 @@ require_chromium() {
   echo "keel: the browser tests need Chromium on PATH, or its path in KEEL_CHROMIUM" >&2
   return 1
 }
+
+find_firefox() {
+  for candidate in firefox-esr firefox /Applications/Firefox.app/Contents/MacOS/firefox; do
+    KEEL_FIREFOX=$(command -v "$candidate") && export KEEL_FIREFOX && return
+  done
+  return 1
+}
+
+# Exports KEEL_FIREFOX, after installing Firefox if necessary, or fails with advice.
+require_firefox() {
+  [ -n "${KEEL_FIREFOX:-}" ] || find_firefox || install_tool firefox Firefox find_firefox && return
+  echo "keel: these tests need Firefox on PATH, or its path in KEEL_FIREFOX" >&2
+  return 1
+}

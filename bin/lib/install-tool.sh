@@ -19,6 +19,9 @@ print_packages() {
     node:*) echo nodejs npm ;;
     chromium:brew) echo --cask chromium ;;
     chromium:apt-get | chromium:dnf) echo chromium ;;
+    firefox:brew) echo --cask firefox ;;
+    firefox:apt-get) echo firefox-esr ;;
+    firefox:dnf) echo firefox ;;
   esac
 }
 

@@ -30,6 +30,8 @@ export const getText = (page: Page, node: NodeId) => page.locator(`[data-text="$
 
 /** Clicks into the text of `node` and moves the caret to `offset`, or else to the end. */
 export async function placeCaret(page: Page, node: NodeId, offset?: number): Promise<void> {
+  // Firefox moves the caret only in its active window.
+  if (page.context().browser()?.browserType().name() === "firefox") await page.bringToFront();
   await getText(page, node).click();
   await page.keyboard.press(offset === undefined ? "End" : "Home");
   await pressKey(page, "ArrowRight", offset ?? 0);

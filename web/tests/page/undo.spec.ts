@@ -102,10 +102,12 @@ test("keys that are pressed before the result of an undo arrives act on that res
   await page.clock.pauseAt(Date.now() + 60_000);
   // The undo selects "50" again, and each key depends on the result of the one before.
   const keys = "Control+z ArrowRight Backspace 5 Home Control+Delete U s e Enter Control+z !";
-  for (const key of keys.split(" ")) await page.keyboard.press(key);
+  const boundaryKeys = "Control+End . Control+Home A";
+  for (const key of `${keys} ${boundaryKeys}`.split(" ")) await page.keyboard.press(key);
   expect(await readTexts(page)).toEqual(["Set  Nm"]);
   await page.clock.resume();
-  await expectTexts(page, ["Use! 55 Nm"]);
+  await expectTexts(page, ["Use! 55 Nm."]);
+  await expect(page.locator(".ProseMirror h1")).toHaveText("APumps");
 });
 
 test("keys do not wait for an undo while the peer is stopped", async ({

@@ -1,18 +1,4 @@
-import { existsSync } from "node:fs";
-import { delimiter, join } from "node:path";
-
-function findChromium(): string {
-  const candidates = (process.env.PATH ?? "")
-    .split(delimiter)
-    .flatMap((directory) =>
-      ["chromium", "chromium-browser", "google-chrome"].map((name) => join(directory, name)),
-    );
-  const executable = process.env.KEEL_CHROMIUM ?? candidates.find((path) => existsSync(path));
-  if (!executable) {
-    throw new Error("The browser tests need Chromium on PATH, or its path in KEEL_CHROMIUM.");
-  }
-  return executable;
-}
+import { findExecutable } from "./executable";
 
 const DISABLED_FEATURES = [
   // Each window would start a process for the address bar's popups: over a second of CPU time.
@@ -26,7 +12,11 @@ const DISABLED_FEATURES = [
 
 /** The system's Chromium, without its background traffic. */
 export const launchOptions = {
-  executablePath: findChromium(),
+  executablePath: findExecutable("KEEL_CHROMIUM", [
+    "chromium",
+    "chromium-browser",
+    "google-chrome",
+  ]),
   args: [
     "--disable-gpu",
     "--disable-quic",

@@ -89,12 +89,13 @@ export const test = base.extend<Fixtures>({
     await rm(directory, { recursive: true });
   },
 
-  openEditor: async ({ browser }, use) => {
+  openEditor: async ({ browser, browserName }, use) => {
     const contexts: BrowserContext[] = [];
     const errors: string[] = [];
     await use(async (peer, name, node) => {
       const context = await browser.newContext({
-        permissions: ["clipboard-read", "clipboard-write"],
+        // Firefox has no such permissions.
+        permissions: browserName === "chromium" ? ["clipboard-read", "clipboard-write"] : [],
       });
       contexts.push(context);
       await injectDelays(context);

@@ -20,7 +20,19 @@ export function hasKeyDefault({ key, shiftKey }: KeyboardEvent): boolean {
 export function applyKeyDefault(editor: Editor, event: KeyboardEvent): void {
   const isDeletion = event.key === "Backspace" || event.key === "Delete";
   const alteration = isDeletion || event.shiftKey ? "extend" : "move";
-  getSelection()!.modify(alteration, MOVEMENTS[event.key]!.direction, getGranularity(event));
+  const selection = getSelection()!;
+  const { direction } = MOVEMENTS[event.key]!;
+  const granularity = getGranularity(event);
+  const isForward = direction === "forward" || direction === "right";
+  // Firefox's `modify` ignores the first case, and moves one character too far in the second.
+  if (granularity === "documentboundary") {
+    const root = editor.view.dom;
+    selection[event.shiftKey ? "extend" : "collapse"](root, isForward ? root.childNodes.length : 0);
+  } else if (alteration === "move" && granularity === "character" && !selection.isCollapsed) {
+    selection[isForward ? "collapseToEnd" : "collapseToStart"]();
+  } else {
+    selection.modify(alteration, direction, granularity);
+  }
   editor.flushInput();
   if (isDeletion) editor.typeText("");
 }

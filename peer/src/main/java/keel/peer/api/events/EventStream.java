@@ -145,6 +145,9 @@ public final class EventStream implements Handler, ReplicaListener, ChangeListen
     exchange.setWritabilityListener(subscriber::scheduleFlush);
     addSequenceHeader(exchange);
     exchange.beginStream("text/event-stream; charset=utf-8");
+    // Firefox reports the reply only with its first byte. Empty lines are no event.
+    var _ = exchange.writeChunk(Unpooled.wrappedBuffer(SUFFIX));
+    exchange.flushStream();
   }
 
   /** Lets the document merge without executed forms for a short time; a reset follows. */
