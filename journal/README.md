@@ -118,6 +118,7 @@ the [docs](../README.md) describe the present product. Notes on single faults ar
 - [The static site](static-site.md)
 - [Filtering the manual to one hull](hulls.md)
 - [PDF volumes](pdf-export.md)
+- [Starting at logon, the Windows archive, and Firefox](laptops.md)
 
 ## Tests, proofs and measurements
 

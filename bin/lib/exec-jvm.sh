@@ -1,7 +1,11 @@
 # shellcheck shell=sh
 # Replaces this process with Keel's JVM, which gets the positional parameters. The last step of
-# bin/keel and of the archive's launcher. Expects $JAVA_HOME, and the jars' parent in $build.
+# bin/keel and of the archive's launcher. Expects $JAVA_HOME, the jars' parent in $build, and the
+# launcher's path in $script.
 : "${build:?}"
+
+# What the entries of `keel install` run.
+export KEEL_LAUNCHER="${script:?}"
 
 # The JVM reads arguments and file names as ASCII in the C locale. That is the default of many
 # services, and the fallback if any LC_ variable names a missing locale, of which `locale` warns.

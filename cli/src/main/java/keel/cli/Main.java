@@ -25,6 +25,11 @@ public final class Main {
           DemoCommand.class,
           InitCommand.class,
           ServeCommand.class,
+          LaptopCommands.Install.class,
+          LaptopCommands.Uninstall.class,
+          LaptopCommands.Start.class,
+          LaptopCommands.Stop.class,
+          LaptopCommands.Open.class,
           InviteCommand.class,
           DeviceCommands.Devices.class,
           DeviceCommands.Revoke.class,
@@ -103,6 +108,12 @@ public final class Main {
       return ExitCode.USAGE;
     }
     return commandLine.execute(arguments);
+  }
+
+  /** Parses a command without running it. */
+  static CommandLine.ParseResult parseCommand(List<String> arguments) {
+    String[] words = arguments.toArray(String[]::new);
+    return createCommandLine(words).parseArgs(words);
   }
 
   private static CommandLine createCommandLine(String[] arguments) {

@@ -9,6 +9,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.time.Duration;
+import java.util.List;
 import java.util.UUID;
 import keel.peer.Endpoint;
 import keel.peer.IdentityProof;
@@ -61,6 +62,23 @@ final class VerifiedPeer {
     String token = personalToken.startsWith(endpoint.token()) ? personalToken : endpoint.token();
     connection.setRequestProperty("Authorization", "Bearer " + token);
     return connection;
+  }
+
+  String getEditorUrl() {
+    return endpoint.editorUrl();
+  }
+
+  /** Returns null unless the process id names a peer here, which that of a container does not. */
+  @Nullable ProcessHandle findProcess() {
+    return ProcessHandle.of(endpoint.pid())
+        .filter(
+            process ->
+                process
+                    .info()
+                    .arguments()
+                    .map(words -> List.of(words).contains("serve"))
+                    .orElse(true))
+        .orElse(null);
   }
 
   String describeTimeout() {

@@ -7,10 +7,14 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import keel.peer.api.editor.StaticFiles;
 import keel.peer.http.AccessGuard;
 import keel.peer.http.Exchange;
@@ -21,13 +25,19 @@ import keel.peer.link.InvalidInvitationException;
 import keel.peer.link.Invitation;
 import keel.storage.directory.DataDirectory;
 import keel.storage.disk.LocalDisk;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves a page on which an engineer pastes an invitation, and starts the peer with it. The page
  * has a loopback port and a token of its own, so it outlasts the join and can then open the editor.
  */
 public final class JoinPage implements AutoCloseable {
-  private static final String FILE_NAME = "join.html";
+  public static final String FILE_NAME = "join.html";
+
+  private static final Pattern PROCESS_COMMENT = Pattern.compile("<!-- pid=(\\d{1,18}) -->");
+
+  /** Linux reports the start time of a process to within a second. */
+  private static final int START_TIME_TOLERANCE_SECONDS = 2;
 
   /** The time that the browser has to receive the result of the join. */
   private static final int SHUTDOWN_DELAY_SECONDS = 10;
@@ -51,13 +61,39 @@ public final class JoinPage implements AutoCloseable {
         HttpFrontEnd.awaitBind(
             address, HttpServer.bindServer(threads.getEventLoop(), address, guard, router));
     url = "http://127.0.0.1:" + bound.getPort() + "/#join=" + token;
-    String redirect =
-        "<!doctype html><title>Join a manual</title><meta http-equiv=\"refresh\" content=\"0; url=%s\">\n"
-            .formatted(url);
+    String redirect = formatRedirect(url) + "<!-- pid=" + ProcessHandle.current().pid() + " -->\n";
     new LocalDisk(options.dataDirectory()).createDirectory();
     new DataDirectory(options.dataDirectory())
         .writeSideFile(FILE_NAME, redirect.getBytes(StandardCharsets.UTF_8));
     getLinkFile().toFile().deleteOnExit(); // Ctrl-C does not reach close.
+  }
+
+  /** Returns an HTML page that leads to {@code url}, which must need no escaping. */
+  public static String formatRedirect(String url) {
+    return "<!doctype html><title>Keel</title><meta http-equiv=\"refresh\" content=\"0; url=%s\">\n"
+        .formatted(url);
+  }
+
+  /** Returns the process that serves a join page for {@code dataDirectory}, or null. */
+  public static @Nullable ProcessHandle findProcess(Path dataDirectory) throws IOException {
+    Path file = dataDirectory.resolve(FILE_NAME);
+    try {
+      Matcher comment =
+          PROCESS_COMMENT.matcher(Files.readString(file, StandardCharsets.ISO_8859_1));
+      // A killed peer leaves the file, and a later process may have its id.
+      Instant latestStart =
+          Files.getLastModifiedTime(file).toInstant().plusSeconds(START_TIME_TOLERANCE_SECONDS);
+      return !comment.find()
+          ? null
+          : ProcessHandle.of(Long.parseLong(comment.group(1)))
+              .filter(process -> process.info().command().isPresent())
+              .filter(
+                  process ->
+                      process.info().startInstant().orElse(Instant.MAX).isBefore(latestStart))
+              .orElse(null);
+    } catch (NoSuchFileException e) {
+      return null;
+    }
   }
 
   /** Returns the page's address, which includes its token. */

@@ -49,6 +49,7 @@ final class Backup {
           "lock",
           "lost+found",
           "join.html",
+          "serve.log",
           BlobStore.DIRECTORY_NAME,
           DataDirectory.REPAIR_DIRECTORY_NAME);
 
