@@ -39,6 +39,7 @@ Change bars on every paragraph of two chapters took 23 s instead of 13 s.
 | A full collection after a sequence, once the garbage exceeds 250 MB and the live size | Peak RSS 577 MB for the full manual, with 131 s of CPU |
 
 One table, or one step with its substeps, is never divided into sequences, so its memory is not bounded in this way.
+A table of 10,000 rows and 5 columns took 14 s and 531 MB; one of 2,000 rows took 5.6 s and 220 MB.
 
 ## Decisions
 
