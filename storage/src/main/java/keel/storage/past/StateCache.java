@@ -26,7 +26,6 @@ import keel.storage.checkpoint.CheckpointWriter;
 import keel.storage.checkpoint.TableReplay;
 import keel.storage.disk.Disk;
 import keel.storage.file.Failures;
-import keel.storage.segment.SiteRanges;
 import keel.storage.table.RecordTable;
 import keel.storage.table.TableStore;
 import org.jspecify.annotations.Nullable;
@@ -236,7 +235,7 @@ public final class StateCache {
   /** Returns the counters of all sites but the one that has created the manual. */
   private static long countEditedCounters(Document document) {
     Version version = document.getVersion();
-    return SiteRanges.subtract(version, FixedVersion.EMPTY).countCounters()
+    return countLackingCounters(FixedVersion.EMPTY, version)
         - version.getCounter(document.getRootId().site());
   }
 
@@ -343,7 +342,7 @@ public final class StateCache {
     for (String key : Failures.call(files::listUsableKeys)) {
       Header header = key.startsWith(PeriodicStates.KEY_PREFIX) ? files.readHeader(key) : null;
       if (header != null) {
-        agesByKey.put(key, SiteRanges.subtract(version, header.version).countCounters());
+        agesByKey.put(key, countLackingCounters(header.version, version));
       }
     }
     return agesByKey;
@@ -422,12 +421,22 @@ public final class StateCache {
     }
     bases.removeIf(
         base ->
-            !SiteRanges.subtract(base.header.version, version).isEmpty()
+            countLackingCounters(version, base.header.version) > 0
                 || !history.edits().hasEdits(base.header.version, version));
     bases.sort(
         Comparator.comparingLong(
-            base -> SiteRanges.subtract(version, base.header.version).countCounters()));
+            base -> -countLackingCounters(FixedVersion.EMPTY, base.header.version)));
     return bases;
+  }
+
+  /**
+   * Returns how many counters of {@code other} are not in {@code version}, without a map of sites.
+   */
+  private static long countLackingCounters(Version version, Version other) {
+    long[] counterCount = {0};
+    other.forEachSite(
+        (site, counter) -> counterCount[0] += Math.max(0, counter - version.getCounter(site)));
+    return counterCount[0];
   }
 
   private EditBatches selectEdits(History history, TableStore base, Version version) {

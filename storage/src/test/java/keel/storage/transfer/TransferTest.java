@@ -271,7 +271,7 @@ class TransferTest {
     Replica source = sources.get(seed % 2);
     CheckpointSource image = runtime.await(source.openCheckpointSource(0));
     long fullBytes = readChunks(runtime, source).stream().mapToLong(chunk -> chunk.length).sum();
-    long descriptorAndHistoryBytes =
+    int descriptorAndHistoryBytes =
         runtime.await(image.readChunk(0)).length
             + runtime.await(image.readChunk(image.getChunkCount() - 1)).length;
 
