@@ -9,6 +9,7 @@ import keel.peer.Manuals;
 import keel.storage.VerificationReport;
 import keel.storage.blob.BlobStore;
 import keel.storage.directory.DataDirectory;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -36,13 +37,26 @@ final class BackupCommands {
         description = "A new or empty directory.")
     Path backupDirectory;
 
+    @Option(
+        names = "--previous",
+        paramLabel = "BACKUP",
+        description =
+            "An earlier backup on the same file system. Its unchanged files are hard-linked instead of copied.")
+    @Nullable Path previousDirectory;
+
     @Override
     public Integer call() throws IOException {
       OldGenerationCollector.startThread();
       OutputPaths.requireOutside("--to", backupDirectory, data.directory);
+      if (previousDirectory != null) {
+        OutputPaths.requireOutside("--previous", previousDirectory, data.directory);
+        var _ = new DataDirectory(previousDirectory).requireManifest();
+      }
       Set<String> omittedHashes = new TreeSet<>(new BlobStore(data.directory).listBlobs().hashes());
       printReport(
-          data.directory, backupDirectory, Manuals.copyManual(data.directory, backupDirectory));
+          data.directory,
+          backupDirectory,
+          Manuals.copyManual(data.directory, backupDirectory, previousDirectory));
       new BlobStore(backupDirectory).listBlobs().hashes().forEach(omittedHashes::remove);
       for (String hash : omittedHashes) {
         System.err.printf(

@@ -15,17 +15,26 @@ import keel.storage.Replica;
 import keel.storage.StorageException;
 import keel.storage.VerificationReport;
 import keel.storage.blob.BlobStore;
+import keel.storage.directory.CopyOptions;
 import keel.storage.directory.DataDirectory;
 import keel.storage.disk.Disk;
 import keel.storage.file.DiskFiles;
 import keel.storage.file.Failures;
 import keel.storage.file.Quarantine;
+import org.jspecify.annotations.Nullable;
 
-/** Copies a data directory with its pictures, access files and irreplaceable releases. */
-record ManualCopier(Path source, Path target) {
+/**
+ * Copies a data directory with its pictures, access files and irreplaceable releases.
+ *
+ * @param previous an earlier backup, whose unchanged files the copy shares
+ */
+record ManualCopier(Path source, Path target, @Nullable Path previous) {
   /** Implements {@link Manuals#copyManual}. */
   VerificationReport copyManual() {
-    return copyFiles(new DataDirectory(source), listSideFileNames());
+    return copyFiles(
+        new DataDirectory(source),
+        listSideFileNames(),
+        CopyOptions.forBackup(previous == null ? null : Disk.forDirectory(previous)));
   }
 
   /** Implements {@link Manuals#restoreManual}. */
@@ -33,7 +42,7 @@ record ManualCopier(Path source, Path target) {
     try {
       new DataDirectory(source).checkLogTails();
       new DataDirectory(source).checkOrderOfEarlierRelease();
-      return copyManual();
+      return copyFiles(new DataDirectory(source), listSideFileNames(), CopyOptions.RESTORE);
     } catch (StorageException e) {
       if (e.getCode() != StorageException.Code.CORRUPT) {
         throw e;
@@ -60,7 +69,7 @@ record ManualCopier(Path source, Path target) {
       repaired.listSideFiles(Quarantine.COPY_NAME_PATTERN).stream()
           .filter(notes::contains)
           .forEach(sideFileNames::add);
-      return copyFiles(repaired, sideFileNames);
+      return copyFiles(repaired, sideFileNames, CopyOptions.RESTORE);
     } finally {
       deleteDirectory(path);
     }
@@ -96,18 +105,21 @@ record ManualCopier(Path source, Path target) {
     return sideFileNames;
   }
 
-  private VerificationReport copyFiles(DataDirectory directory, List<String> sideFileNames) {
+  private VerificationReport copyFiles(
+      DataDirectory directory, List<String> sideFileNames, CopyOptions options) {
     DataDirectory copy = new DataDirectory(target);
     return directory.copyTo(
         copy,
         sideFileNames,
+        options,
         manual -> {
           Synchronizer.saveUnconfirmedSites(copy, manual, directory.requireManifest().deviceId());
           BlobStore blobs = new BlobStore(source);
           blobs.copyTo(
               new BlobStore(target),
               blobs.listBlobs(() -> BlobReferences.findHashes(manual.document().createSnapshot())),
-              /* skipsDamaged= */ true);
+              /* skipsDamaged= */ true,
+              previous == null ? null : new BlobStore(previous));
           if (!manual.hasHistory()) { // No replay rebuilds a release across a history gap.
             StateReader.createReadOnly(source).copyReleases(target);
           }

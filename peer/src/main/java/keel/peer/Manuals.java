@@ -223,12 +223,19 @@ public final class Manuals {
    * the private key, the HTTP token and the ports are not copied. Nor is a damaged picture.
    */
   public static VerificationReport copyManual(Path source, Path target) {
-    return new ManualCopier(source, target).copyManual();
+    return copyManual(source, target, null);
+  }
+
+  /**
+   * As {@link #copyManual(Path, Path)}, with hard links to the unchanged files of {@code previous}.
+   */
+  public static VerificationReport copyManual(Path source, Path target, @Nullable Path previous) {
+    return new ManualCopier(source, target, previous).copyManual();
   }
 
   /** As {@link #copyManual}, but repairs a copy of a damaged {@code backup}. */
   public static VerificationReport restoreManual(Path backup, Path target) throws IOException {
-    return new ManualCopier(backup, target).restoreManual();
+    return new ManualCopier(backup, target, null).restoreManual();
   }
 
   /** Returns the devices that the peer knew when it stopped. */

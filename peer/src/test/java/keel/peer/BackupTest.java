@@ -28,6 +28,7 @@ import keel.peer.access.AdminKey;
 import keel.replication.PeerAddress;
 import keel.storage.archive.ArchiveFile;
 import keel.storage.archive.ArchiveSegment;
+import keel.storage.blob.BlobStore;
 import keel.storage.directory.DataDirectory;
 import keel.storage.disk.Disk;
 import keel.storage.file.DiskFiles;
@@ -137,6 +138,42 @@ class BackupTest {
         assertThat(copy.sendGet("/devices").body()).contains("revoked");
         copy.waitUntilIdentical(original);
       }
+    }
+  }
+
+  @Test
+  void incrementalBackupLinksOnlyTheIntactUnchangedFiles() throws Exception {
+    Path source = directory.resolve("source");
+    Path monday = directory.resolve("monday");
+    Path tuesday = directory.resolve("tuesday");
+    String intactBlob;
+    String damagedBlob;
+    String expectedExport;
+    try (PeerFixture peer = PeerFixture.createManual(source)) {
+      intactBlob = "blobs/" + peer.storeBlob("image/png", new byte[1000]);
+      damagedBlob = "blobs/" + peer.storeBlob("image/png", new byte[2000]);
+      Manuals.copyManual(source, monday);
+      peer.insertNode("root", PARAGRAPH.formatted("after the first backup"));
+      expectedExport = peer.getExport("all");
+      String table = listNames(monday, ".live").getFirst();
+      for (String name : List.of(table, damagedBlob)) {
+        byte[] bytes = Files.readAllBytes(monday.resolve(name));
+        bytes[bytes.length / 2] ^= 1;
+        Files.write(monday.resolve(name), bytes);
+      }
+
+      Manuals.copyManual(source, tuesday, monday);
+    }
+
+    for (String name : List.of(listNames(monday, ".edits").getFirst(), intactBlob)) {
+      assertThat(Files.isSameFile(monday.resolve(name), tuesday.resolve(name))).as(name).isTrue();
+    }
+    assertThat(new DataDirectory(tuesday).verify().problems()).isEmpty();
+    assertThat(new BlobStore(tuesday).verifyBlobs()).isEmpty();
+    assertThat(new BlobStore(tuesday).listBlobs()).isEqualTo(new BlobStore(source).listBlobs());
+    Manuals.restoreManual(tuesday, directory.resolve("restored"));
+    try (PeerFixture restored = PeerFixture.startPeer(directory.resolve("restored"), null)) {
+      assertThat(restored.getExport("all")).isEqualTo(expectedExport);
     }
   }
 

@@ -42,6 +42,14 @@ public interface Disk {
     renameFile(source, target);
   }
 
+  /**
+   * Gives the immutable file {@code name} of {@code source} the same name here, as a hard link.
+   * Returns false if that is impossible, as on another file system. The caller then copies it.
+   */
+  default boolean linkFile(Disk source, String name) {
+    return false;
+  }
+
   /** Deletes the file if it exists. */
   void deleteFile(String name) throws IOException;
 

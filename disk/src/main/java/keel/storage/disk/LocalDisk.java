@@ -119,6 +119,19 @@ public final class LocalDisk implements Disk {
   }
 
   @Override
+  public boolean linkFile(Disk source, String name) {
+    if (!(source instanceof LocalDisk local)) {
+      return false;
+    }
+    try {
+      Files.createLink(directory.resolve(name), local.directory.resolve(name));
+      return true;
+    } catch (IOException | UnsupportedOperationException e) {
+      return false;
+    }
+  }
+
+  @Override
   public void deleteFile(String name) throws IOException {
     Files.deleteIfExists(directory.resolve(name));
     deletedMappings.recordDeletion(name);

@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -55,7 +54,7 @@ public final class EditHistory {
   private int countAfterMerge;
 
   /** The views that {@link #listGapRanges} has last returned, by the identity of a gap's bytes. */
-  private Map<byte[], EditRange> gapRanges = Map.of();
+  private IdentityHashMap<byte[], EditRange> gapRanges = new IdentityHashMap<>();
 
   /** Null unless the latest write of a gap's part has succeeded, and left the gap open. */
   private @Nullable FilledPrefix filledPrefix;
@@ -386,7 +385,7 @@ public final class EditHistory {
               addSegment(segment);
               if (filled.gap.ranges().length == 0) {
                 gaps.remove(gapIndex);
-                gapRanges = Map.of();
+                gapRanges.clear();
               } else {
                 gaps.set(gapIndex, filled.gap);
                 filledPrefix = filled;

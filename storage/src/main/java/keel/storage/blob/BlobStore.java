@@ -216,14 +216,15 @@ public final class BlobStore {
 
   /** Copies every blob to the empty {@code target}, and verifies it. A failure leaves it empty. */
   public void copyTo(BlobStore target) {
-    copyTo(target, listBlobs(), false);
+    copyTo(target, listBlobs(), false, null);
   }
 
   /**
    * As {@link #copyTo(BlobStore)}, for {@code listing}; with {@code skipsDamaged}, a damaged blob
-   * is no failure.
+   * is no failure. The intact blobs of {@code previous} are linked instead.
    */
-  public void copyTo(BlobStore target, Listing listing, boolean skipsDamaged) {
+  public void copyTo(
+      BlobStore target, Listing listing, boolean skipsDamaged, @Nullable BlobStore previous) {
     if (!Failures.call(target.disk::listFiles).isEmpty()) {
       throw new StorageException(
           StorageException.Code.MANUAL_EXISTS,
@@ -231,6 +232,10 @@ public final class BlobStore {
     }
     try {
       for (String hash : listing.hashes) {
+        if (previous != null
+            && target.linkBlob(previous, hash, listing.unsentHashes.contains(hash))) {
+          continue;
+        }
         if (skipsDamaged && Failures.findDamage(() -> verifyBlob(hash)) != null) {
           continue;
         }
@@ -240,11 +245,28 @@ public final class BlobStore {
           target.verifyBlob(hash);
         }
       }
+      if (previous != null && !listing.hashes.isEmpty()) {
+        Failures.run(target::createDirectory);
+        Failures.run(target.disk::syncDirectory);
+      }
     } catch (StorageException e) {
       Failures.call(target.disk::listFiles)
           .forEach(name -> DiskFiles.deleteQuietly(target.disk, name));
       throw e;
     }
+  }
+
+  private boolean linkBlob(BlobStore source, String hash, boolean isUnsent) {
+    if (!Failures.call(() -> source.hasFile(hash))
+        || Failures.findDamage(() -> source.verifyBlob(hash)) != null) {
+      return false;
+    }
+    Failures.run(this::createDirectory);
+    boolean isLinked = disk.linkFile(source.disk, hash);
+    if (isLinked && isUnsent) {
+      Failures.run(() -> commitFile(hash + UNSENT_SUFFIX, new byte[0]));
+    }
+    return isLinked;
   }
 
   private void verifyBlob(String hash) {

@@ -58,6 +58,7 @@ final class Backup {
   private final Manifest sourceManifest;
   private final Manifest targetManifest;
   private final Collection<String> sideFileNames;
+  private final CopyOptions options;
   private final Map<String, DiskFile> openFiles = new TreeMap<>();
   private final Map<String, byte[]> contents = new TreeMap<>();
 
@@ -66,7 +67,9 @@ final class Backup {
       Manifest sourceManifest,
       Disk target,
       int targetDeviceId,
-      Collection<String> sideFileNames) {
+      Collection<String> sideFileNames,
+      CopyOptions options) {
+    this.options = options;
     this.source = source;
     this.target = target;
     this.sourceManifest = sourceManifest;
@@ -89,13 +92,16 @@ final class Backup {
       takeSnapshot();
       ManifestFile.begin(target, targetManifest);
       for (Map.Entry<String, DiskFile> file : openFiles.entrySet()) {
-        DiskFiles.copyFile(file.getValue(), target, file.getKey());
+        if (!linkPreviousFile(file.getKey(), file.getValue())) {
+          DiskFiles.copyFile(file.getValue(), target, file.getKey());
+        }
       }
       for (Map.Entry<String, byte[]> content : contents.entrySet()) {
         DiskFiles.writeFile(target, content.getKey(), content.getValue());
       }
       target.syncDirectory();
-      VerificationReport report = new Verifier(target).verify(targetManifest, _ -> List.of());
+      VerificationReport report =
+          new Verifier(target, options.decodesMemoryArea()).verify(targetManifest, _ -> List.of());
       if (!report.problems().isEmpty()) {
         throw new StorageException(
             Code.CORRUPT,
@@ -121,6 +127,13 @@ final class Backup {
     } finally {
       discardSnapshot();
     }
+  }
+
+  private boolean linkPreviousFile(String name, DiskFile file) throws IOException {
+    Disk previous = options.previous();
+    return previous != null
+        && DiskFiles.hasSameContent(file, previous, name)
+        && target.linkFile(previous, name);
   }
 
   private void takeSnapshot() throws IOException {

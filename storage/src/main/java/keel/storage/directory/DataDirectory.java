@@ -382,7 +382,8 @@ public final class DataDirectory {
   public VerificationReport verify(Function<DocumentSnapshot, List<String>> stateCheck) {
     Manifest manifest = requireManifest();
     // A running peer can delete or extend a file between two reads; real damage repeats.
-    VerificationReport report = new Verifier(view).verify(manifest, stateCheck);
+    VerificationReport report =
+        new Verifier(view, /* decodesMemoryArea= */ true).verify(manifest, stateCheck);
     List<String> previousProblems = List.of();
     for (int attempt = 1;
         attempt < MAX_VERIFY_ATTEMPTS
@@ -390,7 +391,7 @@ public final class DataDirectory {
             && !report.problems().equals(previousProblems);
         attempt++) {
       previousProblems = report.problems();
-      report = new Verifier(view).verify(manifest, stateCheck);
+      report = new Verifier(view, /* decodesMemoryArea= */ true).verify(manifest, stateCheck);
     }
     return report;
   }
@@ -405,7 +406,7 @@ public final class DataDirectory {
    * sideFileNames} that exist, with a new device id. The peer may be running.
    */
   public VerificationReport copyTo(DataDirectory target, List<String> sideFileNames) {
-    return copyTo(target, sideFileNames, _ -> {});
+    return copyTo(target, sideFileNames, CopyOptions.RESTORE, _ -> {});
   }
 
   /**
@@ -413,7 +414,10 @@ public final class DataDirectory {
    * the other files that it needs.
    */
   public VerificationReport copyTo(
-      DataDirectory target, List<String> sideFileNames, Consumer<StoredManual> beforeCommit) {
+      DataDirectory target,
+      List<String> sideFileNames,
+      CopyOptions options,
+      Consumer<StoredManual> beforeCommit) {
     Manifest manifest = requireManifest();
     int deviceId = new SecureRandom().nextInt(Integer.MAX_VALUE);
     target.createEmptyDirectory();
@@ -421,7 +425,7 @@ public final class DataDirectory {
         false,
         () -> {
           Backup.checkEmpty(target.disk);
-          return new Backup(view, manifest, target.disk, deviceId, sideFileNames)
+          return new Backup(view, manifest, target.disk, deviceId, sideFileNames, options)
               .copyManual(recovery -> beforeCommit.accept(target.createStoredManual(recovery)));
         });
   }

@@ -85,6 +85,21 @@ public final class DiskFiles {
     }
   }
 
+  /** Returns false also if {@code name} is missing or unreadable. */
+  public static boolean hasSameContent(DiskFile expected, Disk disk, String name) {
+    try (DiskFile actual = disk.openFile(name, false)) {
+      long size = expected.getSize();
+      boolean isSame = actual.getSize() == size;
+      for (long position = 0; isSame && position < size; position += COPY_BYTES) {
+        int length = (int) Math.min(COPY_BYTES, size - position);
+        isSame = Arrays.equals(expected.read(position, length), actual.read(position, length));
+      }
+      return isSame;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
   /** As {@link #copyFile}, but {@code name} is durable, and never that of a partial copy. */
   public static void copyFileAtomically(DiskFile input, Disk disk, String name) throws IOException {
     copyFile(input, disk, name + FileNames.TEMPORARY_SUFFIX);

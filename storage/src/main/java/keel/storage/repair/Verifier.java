@@ -33,7 +33,9 @@ import keel.storage.recovery.Recovery;
 import keel.storage.recovery.StrayFiles;
 import keel.storage.segment.EditSegment;
 import keel.storage.segment.SiteRanges;
+import keel.storage.table.MemorySegmentTable;
 import keel.storage.table.RecordTable;
+import keel.storage.table.TableStore;
 import org.jspecify.annotations.Nullable;
 
 /** Checks a data directory without changing it, and goes on after a problem. One use. */
@@ -41,6 +43,7 @@ public final class Verifier {
   private static final int MAX_PROBLEM_COUNT = 100;
 
   private final Disk disk;
+  private final boolean decodesMemoryArea;
   private final Set<String> problems = new LinkedHashSet<>();
   private final Set<Id> visitedNodes = new HashSet<>();
 
@@ -52,8 +55,10 @@ public final class Verifier {
   private int nodeCount;
   private boolean hasHistoryGap;
 
-  public Verifier(Disk disk) {
+  /** Without {@code decodesMemoryArea}, deleted nodes are checked only by their checksums. */
+  public Verifier(Disk disk, boolean decodesMemoryArea) {
     this.disk = disk;
+    this.decodesMemoryArea = decodesMemoryArea;
   }
 
   public VerificationReport verify(
@@ -76,9 +81,15 @@ public final class Verifier {
             fileCount++;
             runCheck(() -> checkTable(table));
           }
-          checkTree(
-              recovery.document().createSnapshot(), recovery.checkpoint().store().hasMemoryArea());
-          Scrubber.checkTreeHash(recovery.checkpoint().store());
+          checkTree(recovery.document().createSnapshot());
+          TableStore store = recovery.checkpoint().store();
+          if (decodesMemoryArea
+              && store.hasMemoryArea()
+              && !RecordCheck.checkRecords(
+                  recovery.document().createSnapshot(), this::addProblem)) {
+            Scrubber.checkTreeHash(store);
+          }
+          store.listTables().forEach(RecordTable::closeDescriptor);
           stateCheck.apply(recovery.document().createSnapshot()).forEach(this::addProblem);
           if (BlobReferences.mayNameBlob(recovery.document())) {
             blobHashes.addAll(BlobReferences.findHashes(recovery.document().createSnapshot()));
@@ -102,7 +113,11 @@ public final class Verifier {
     }
   }
 
-  private static void checkTable(RecordTable table) {
+  private void checkTable(RecordTable table) {
+    if (!decodesMemoryArea && table instanceof MemorySegmentTable) {
+      table.checkBytes();
+      return;
+    }
     long previousKey = 0;
     for (RecordScan records = table.scanRecords(); records.advance(); ) {
       long key = records.key;
@@ -160,41 +175,31 @@ public final class Verifier {
     }
   }
 
-  private void checkTree(DocumentView document, boolean hasMemoryArea) {
-    checkSubtree(document, document.getRootId(), null, true);
+  private void checkTree(DocumentView document) {
+    walkVisibleNodes(document);
     nodeCount = visitedNodes.size();
     if (nodeCount != document.getNodeCount()) {
       addProblem(nodeCount + " nodes are reachable, but nodeCount is " + document.getNodeCount());
     }
-    if (hasMemoryArea) {
-      for (Id root : document.listMemoryRoots()) {
-        Id parent = document.getNode(root).parent();
-        if (parent == null || !document.getNode(parent).state().isVisible()) {
-          addProblem("memory-area root " + root + " has no visible parent");
-        }
-        checkSubtree(document, root, parent, false);
-      }
-    }
   }
 
-  private void checkSubtree(
-      DocumentView document, Id root, @Nullable Id rootParent, boolean isVisible) {
+  private void walkVisibleNodes(DocumentView document) {
     List<Id> path = new ArrayList<>();
     document.walkSubtree(
-        root,
+        document.getRootId(),
         new DocumentView.Visitor() {
           private @Nullable Id lastEntered;
 
           @Override
           public boolean enterNode(NodeView node, int depth) {
             path.subList(depth, path.size()).clear();
-            Id parent = depth == 0 ? rootParent : path.getLast();
+            Id parent = depth == 0 ? null : path.getLast();
             path.add(node.id());
             lastEntered = node.id();
             if (!Objects.equals(parent, node.parent())) {
               addProblem("node " + node.id() + " is under " + parent + ", not " + node.parent());
             }
-            if (node.state().isVisible() != isVisible) {
+            if (!node.state().isVisible()) {
               addProblem("node " + node.id() + " under " + parent + " is " + node.state());
             }
             if (!visitedNodes.add(node.id())) {

@@ -141,6 +141,13 @@ public abstract sealed class RecordTable permits LiveTable, MemorySegmentTable {
     return bytes;
   }
 
+  /** Checks every block of the file, and decodes none. */
+  public final void checkBytes() {
+    for (int index = 0; index < file.getBlockCount(); index++) {
+      var _ = copyFileRange(index, index + 1);
+    }
+  }
+
   /** Reports at least the records that {@code visitor} selects. */
   final void visitCandidates(NodeStore.RecordVisitor visitor) {
     byte[] block = {};

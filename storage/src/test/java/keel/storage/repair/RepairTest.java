@@ -35,12 +35,15 @@ import keel.storage.StorageException;
 import keel.storage.TestRuntime;
 import keel.storage.checkpoint.Checkpoint;
 import keel.storage.checkpoint.TableSpares;
+import keel.storage.directory.CopyOptions;
 import keel.storage.directory.DataDirectory;
 import keel.storage.disk.Disk;
 import keel.storage.file.DiskFiles;
 import keel.storage.file.FileFormat;
 import keel.storage.file.FileNames;
 import keel.storage.file.RepairRequest;
+import keel.storage.table.MergingScan;
+import keel.storage.table.RecordTable;
 import keel.storage.table.TableStore;
 import keel.storage.table.TableWriter;
 import org.junit.jupiter.api.Test;
@@ -149,6 +152,8 @@ class RepairTest {
                 checkpoint.gaps())
             .commit(damaged);
       }
+      assertThat(new DataDirectory(damaged).verify().problems())
+          .anyMatch(problem -> problem.contains("tree hash"));
       Replica scrubbed = openOrRepair(damaged);
       assertThatThrownBy(() -> runtime.await(scrubbed.scrubFiles()))
           .hasMessageContaining("tree hash");
@@ -357,11 +362,48 @@ class RepairTest {
   }
 
   @Test
-  void sourceSendsNoRecordOfADamagedSegmentBlock() throws IOException {
+  void verifyFindsAListedChildWithoutARecordInTheMemoryArea() throws IOException {
+    Id chapter = getChapter(replica, 1);
+    Id paragraph = replica.getDocument().getChildren(chapter).getFirst();
+    save(runtime, replica, new Operation.Delete(chapter));
+    runtime.await(replica.writeCheckpoint());
+    long key = replica.getDocument().header.sites.pack(paragraph);
+    MemoryDisk damaged = disk.copyAfterKill();
+    Checkpoint checkpoint = Checkpoint.read(damaged);
+    try (TableWriter writer = new TableWriter(damaged, FileNames.Kind.MEMORY, 0)) {
+      List<RecordTable> segments = checkpoint.store().memorySegments();
+      for (RecordScan records = new MergingScan(segments, 0, Long.MAX_VALUE); records.advance(); ) {
+        if (records.key != key) {
+          writer.addRecord(records);
+        }
+      }
+      TableStore store =
+          new TableStore(
+              checkpoint.store().header(), checkpoint.store().liveTables(), writer.finish(), true);
+      new Checkpoint(store, checkpoint.replyTables(), checkpoint.firstLog(), checkpoint.gaps())
+          .commit(damaged);
+    }
+
+    assertThat(new DataDirectory(damaged).verify().problems())
+        .contains("the child lists disagree with the positions of the nodes");
+  }
+
+  @Test
+  void neitherJoinNorBackupCopiesADamagedSegmentBlock() throws IOException {
     save(runtime, replica, new Operation.Delete(getChapter(replica, 1)));
     runtime.await(replica.writeCheckpoint());
     String name = FileNames.listNumbered(disk, FileNames.Kind.MEMORY).getFirst().toString();
     disk.flipBit(name, (FileFormat.HEADER_BYTES + 10) * 8);
+
+    assertThatThrownBy(
+            () ->
+                new DataDirectory(disk)
+                    .copyTo(
+                        new DataDirectory(new MemoryDisk()),
+                        List.of(),
+                        CopyOptions.forBackup(null),
+                        _ -> {}))
+        .hasMessageContaining(name);
 
     assertThatThrownBy(() -> Fixtures.readChunks(runtime, replica)).hasMessageContaining(name);
 
