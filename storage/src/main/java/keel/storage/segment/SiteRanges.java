@@ -93,8 +93,10 @@ public final class SiteRanges {
     return ranges.isEmpty();
   }
 
+  /** Also shrinks a large table, since each later traversal would scan its whole capacity. */
   public void clear() {
     ranges.clear();
+    ranges.trim(LARGE_SITE_COUNT);
   }
 
   /** Returns whether {@code version} holds every range. */
