@@ -45,6 +45,7 @@ final class UncachedSubtrees {
       long id = (isParentPrepared ? preparedChildren : ids).popLong();
       if (nodes.readOutline(id, outline, Detail.CONTENT)
           && outline.isPlain
+          && !outline.mayHaveLateEdit
           && outline.state != NodeState.RETAINED) {
         if (outline.state == NodeState.LIVE) { // A deleted node keeps its pin for PinResolver.
           setState(OverlayState.DELETED);
