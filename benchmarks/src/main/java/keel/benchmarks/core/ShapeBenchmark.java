@@ -25,6 +25,7 @@ import keel.core.Position;
 public final class ShapeBenchmark {
   private static final int LIVE_BATCH_SIZE = 10;
   private static final int WINDOW_SIZE = 120;
+  private static final int FINAL_EDIT_COUNT = 12;
 
   private enum Mode {
     ALONE,
@@ -47,7 +48,7 @@ public final class ShapeBenchmark {
     peers.commitEdit(0, List.of(new Operation.Insert(null, Position.LAST, shapeCase.createRoot())));
     peers.deliverAllEdits();
     peers.resetStatistics();
-    authors = List.of(new Author(peers.getDocument(0), 1), new Author(peers.getDocument(1), 2));
+    authors = List.of(new Author(peers.getDocument(0), 0), new Author(peers.getDocument(1), 1));
   }
 
   public static void main(String[] arguments) {
@@ -83,10 +84,15 @@ public final class ShapeBenchmark {
     peers.mergeAllEdits();
     long mergedNanos = TimedPeers.getCpuNanos();
     int conflictCount = peers.getDocument(0).createSnapshot().listConflicts().size();
+    long listedNanos = TimedPeers.getCpuNanos();
+    for (int index = 0; index < FINAL_EDIT_COUNT; index++) {
+      makeEdit(0);
+    }
+    Window merged = closeWindow();
     return String.format(
         Locale.ROOT,
         "%5d edits, %d refused: save %.0f > %.0f us, receive %.0f > %.0f us, max %.0f ms,"
-            + " %.0f > %.0f B; merge %.0f ms; %d conflicts in %.0f ms; %08x",
+            + " %.0f > %.0f B; merge %.0f ms; %d conflicts in %.0f ms; then save %.0f us; %08x",
         count,
         refusedCount,
         first.saveMicros,
@@ -98,7 +104,8 @@ public final class ShapeBenchmark {
         last.editBytes,
         (mergedNanos - startNanos) / 2e6,
         conflictCount,
-        (TimedPeers.getCpuNanos() - mergedNanos) / 1e6,
+        (listedNanos - mergedNanos) / 1e6,
+        merged.saveMicros,
         (int) peers.digest);
   }
 

@@ -30,6 +30,7 @@ final class ShapeCases {
   /** The state from which one peer chooses its next operation. */
   static final class Author {
     final Document document;
+    final boolean isFirst;
     final SplittableRandom random;
     final Id shape;
     final List<Id> sections;
@@ -48,9 +49,10 @@ final class ShapeCases {
     Id lastCreated;
     Id lastPicked;
 
-    Author(Document document, long seed) {
+    Author(Document document, int peer) {
       this.document = document;
-      random = new SplittableRandom(seed);
+      random = new SplittableRandom(peer + 1L);
+      isFirst = peer == 0;
       List<Id> children = document.getChildren(document.getRootId());
       shape = children.getFirst();
       sections = List.copyOf(children.subList(1, children.size()));
@@ -197,6 +199,9 @@ final class ShapeCases {
         shape,
         a -> new Operation.Move(a.pickItem(), a.container, Position.LAST));
     addCase(name + ".delete_restore", shape, delete, a -> new Operation.Restore(a.lastPicked));
+    addAgainstDeletion(name + ".insert", shape, insert);
+    addAgainstDeletion(name + ".move", shape, move);
+    addAgainstDeletion(name + ".edit", shape, a -> a.replaceText(a.pickCell()));
     addCase(name + ".delete_undo", shape, delete, Author::undoLastEdit);
     if (item.children().isEmpty()) {
       addCase(
@@ -247,6 +252,22 @@ final class ShapeCases {
         shape,
         a -> new Operation.Delete(a.pickCell()),
         Author::undoLastEdit);
+  }
+
+  /** The second peer deletes the shape first, and then only relabels another node. */
+  private void addAgainstDeletion(
+      String name, NodeContent shape, Function<Author, Operation> generator) {
+    addCase(
+        name + "_in_deleted",
+        shape,
+        a -> {
+          if (a.isFirst) {
+            return generator.apply(a);
+          }
+          return a.index == 0
+              ? new Operation.Delete(a.shape)
+              : new Operation.Relabel(a.pickSection(), "Title " + a.index);
+        });
   }
 
   /** The operations of {@code generators} take turns. */

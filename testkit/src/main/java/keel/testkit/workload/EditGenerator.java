@@ -45,7 +45,7 @@ public final class EditGenerator {
 
   private static final int HOT_SECTIONS_PER_CHAPTER = 20;
   private static final int HOT_PARAGRAPH_COUNT = 12;
-  private static final int OVERWRITTEN_CHAPTER_COUNT = 3;
+  private static final int OVERWRITTEN_CHAPTER_COUNT = 30;
   private static final int MAXIMUM_TARGET_DEPTH = 7;
 
   private final List<Chapter> chapters;
