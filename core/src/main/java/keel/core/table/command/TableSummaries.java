@@ -5,7 +5,6 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import keel.core.DocumentView;
 import keel.core.Id;
-import keel.core.NodeState;
 import keel.core.NodeView;
 import keel.core.state.Node;
 import keel.core.state.NodeSource;
@@ -70,11 +69,12 @@ public final class TableSummaries {
   }
 
   /**
-   * Includes the changes of the open transaction. Returns null unless the table is live and long.
+   * Includes the changes of the open transaction. Returns null unless the table is visible and
+   * long.
    */
   @Nullable TableSummary findSummary(NodeView view) {
     Node table = nodes.getNode(nodes.sites.pack(view.id()));
-    if (table.state != NodeState.LIVE || !TableSummary.isLong(nodes, table)) {
+    if (!table.state.isVisible() || !TableSummary.isLong(nodes, table)) {
       return null;
     }
     recordChanges();

@@ -8,11 +8,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import keel.core.DocumentView;
 import keel.core.Id;
+import keel.core.MergeRules;
 import keel.core.NodeState;
 import keel.core.NodeView;
 import keel.core.table.SpanRows;
+import keel.core.table.TableNodes;
 import keel.core.table.TableSource;
 import keel.core.table.TableSource.SourceEntry;
 import keel.core.table.TableSource.SourceRow;
@@ -34,7 +37,7 @@ record TableWindow(TableSource source, int from, int to) {
 
   /**
    * Returns a window with {@code row} and the rows that spans join to it, or null if their layout
-   * may depend on any row of the live {@code table}.
+   * may depend on any row of {@code table}.
    */
   static @Nullable TableWindow readAround(
       CachingView document, NodeView table, TableSummary summary, NodeView row) {
@@ -51,16 +54,18 @@ record TableWindow(TableSource source, int from, int to) {
             .map(NodeView::id)
             .toList();
     List<Id> containers = groups.isEmpty() ? List.of(table.id()) : groups;
-    if (!containers.contains(row.parent())
+    if (!containers.contains(row.parent())) {
+      return null;
+    }
+    if (!summary.mayHaveSpans) {
+      return new TableWindow(readOneRow(document, table.id(), parts, row), 0, 1);
+    }
+    if (table.state() != NodeState.LIVE
         || parts.stream().anyMatch(part -> !isLivePartOf(part, table.id(), groups))
         || (!groups.isEmpty() && hasOwnRow(document, table))) {
       return null;
     }
     Reader reader = new Reader(document, table.id(), parts, containers, row);
-    if (!summary.mayHaveSpans) {
-      TableSource source = reader.readRows(0, 0);
-      return new TableWindow(source, 0, 1);
-    }
     long blockLength = Math.max(summary.maxMoreRows + 1L, GAP_ROW_COUNT);
     for (long margin = 8; ; margin *= 4) {
       long aboveCount = 2 * blockLength + margin;
@@ -80,6 +85,20 @@ record TableWindow(TableSource source, int from, int to) {
         return window;
       }
     }
+  }
+
+  /** In a retained table, the deleted declarations still decide the columns. */
+  private static TableSource readOneRow(
+      CachingView document, Id table, List<NodeView> parts, NodeView row) {
+    Map<Id, List<NodeView>> children = new HashMap<>(Map.of(table, new ArrayList<>()));
+    parts.stream()
+        .filter(part -> TableSource.GROUP_TYPES.contains(part.type()))
+        .forEach(group -> children.put(group.id(), new ArrayList<>()));
+    Stream.concat(parts.stream(), Stream.of(row))
+        .filter(node -> children.containsKey(node.parent()))
+        .filter(node -> node.state().isVisible() || !document.isDeletedDirectly(node.id()))
+        .forEach(node -> Objects.requireNonNull(children.get(node.parent())).add(node));
+    return new TableSource(new PartialView(document, children), table);
   }
 
   private static boolean isLivePartOf(NodeView part, Id table, List<Id> groups) {
@@ -157,33 +176,55 @@ record TableWindow(TableSource source, int from, int to) {
     }
 
     TableSource readRows(long aboveCount, long belowCount) {
-      Map<Id, List<Id>> shownChildren = new HashMap<>();
+      Map<Id, List<NodeView>> shownChildren = new HashMap<>();
       long start = rowIndex - aboveCount;
       long end = rowIndex + belowCount + 1;
       for (Id container : containers) {
         List<Id> children = document.getChildren(container);
-        List<Id> shown = new ArrayList<>();
-        parts.stream()
-            .filter(part -> container.equals(part.parent()))
-            .forEach(part -> shown.add(part.id()));
-        children
-            .subList(Math.clamp(start, 0, children.size()), Math.clamp(end, 0, children.size()))
-            .stream()
-            .filter(child -> document.getType(child).equals("row"))
-            .forEach(shown::add);
-        shownChildren.put(container, shown);
+        Stream<NodeView> rows =
+            children
+                .subList(Math.clamp(start, 0, children.size()), Math.clamp(end, 0, children.size()))
+                .stream()
+                .map(document::getNode)
+                .filter(child -> child.type().equals("row"));
+        shownChildren.put(
+            container,
+            Stream.concat(parts.stream().filter(part -> container.equals(part.parent())), rows)
+                .toList());
         start -= children.size();
         end -= children.size();
       }
-      DocumentView view =
-          new CachingView(document) {
-            @Override
-            public List<Id> getChildren(Id id) {
-              return Objects.requireNonNullElseGet(
-                  shownChildren.get(id), () -> super.getChildren(id));
-            }
-          };
-      return new TableSource(view, table);
+      return new TableSource(new PartialView(document, shownChildren), table);
+    }
+  }
+
+  /** The keys of {@code children} have only those, which are visible or restorable. */
+  private record PartialView(DocumentView document, Map<Id, List<NodeView>> children)
+      implements TableNodes {
+    @Override
+    public NodeView getNode(Id id) {
+      return document.getNode(id);
+    }
+
+    @Override
+    public List<Id> getChildren(Id id) {
+      List<NodeView> shown = children.get(id);
+      return shown == null
+          ? document.getChildren(id)
+          : shown.stream().filter(node -> node.state().isVisible()).map(NodeView::id).toList();
+    }
+
+    @Override
+    public List<Id> getRestorableChildren(Id id) {
+      List<NodeView> shown = children.get(id);
+      return shown == null
+          ? document.getRestorableChildren(id)
+          : shown.stream().map(NodeView::id).toList();
+    }
+
+    @Override
+    public MergeRules getRules() {
+      return document.getRules();
     }
   }
 }

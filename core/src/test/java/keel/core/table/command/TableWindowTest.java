@@ -67,6 +67,34 @@ class TableWindowTest {
     }
   }
 
+  @Test
+  void rowOfARetainedTableKeepsItsDeclaredColumn() {
+    NodeContent colspec =
+        new NodeContent(
+            "colspec", "", "", Map.of("colname", "torque", "colnum", "3"), List.of(), List.of());
+    NodeContent row =
+        createRow(
+            List.of(createEntry("M8", Map.of()), createEntry("25", Map.of("colname", "torque"))));
+    table =
+        insertTable(
+            Stream.concat(Stream.of(colspec), Stream.generate(() -> row).limit(50)).toList(),
+            false);
+    Id survivor = listRows().get(20);
+    Id entry = document.getChildren(survivor).getLast();
+    Document deleter = Document.copyOf(document.createSnapshot(), new Random(7));
+    deleter.prepareEdit("", List.of(new Operation.Delete(table)), 1).commit();
+    NodeContent note = NodeContent.of("para", "", "Dry");
+    Id moved =
+        commitEdit(new Operation.Insert(document.getRootId(), Position.LAST, note)).getFirst();
+    commitEdit(new Operation.Move(moved, entry, Position.LAST));
+    document.mergeState(deleter.createSnapshot());
+
+    assertThat(listRows()).containsExactly(survivor);
+    assertThat(document.getNode(entry).attributes()).doesNotContainKey("keel-column");
+    commitEdit(new Operation.Delete(survivor));
+    assertThat(document.getNode(entry).attributes()).containsEntry("keel-column", "3");
+  }
+
   /** Each makes the first entry of the table span 100 further rows. */
   static Stream<Named<BiConsumer<TableWindowTest, Id>>> listSpanArrivals() {
     NodeContent tallRow = createRow(List.of(createEntry("tall", TALL)));
