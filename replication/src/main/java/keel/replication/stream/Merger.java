@@ -25,6 +25,12 @@ import org.jspecify.annotations.Nullable;
 public final class Merger {
   private static final long ROUND_NANOS = 1_000_000;
 
+  /**
+   * A round that had to wait may take half as long as it waited, up to this time. Otherwise slow
+   * saves would starve it, and each save of a text would merge ever more concurrent edits.
+   */
+  private static final long MAX_ROUND_NANOS = 100_000_000;
+
   /** Downloaded edits are merged in groups of about this size, so that a round can end. */
   private static final int GROUP_BYTES = 32 << 10;
 
@@ -46,6 +52,11 @@ public final class Merger {
 
   private boolean isForwarding;
 
+  /** Whether a round is requested as soon as possible, and since when. */
+  private boolean isRoundDue;
+
+  private long dueNanos;
+
   /** The stream at which the last round ran out of time, so that none starves. */
   private int firstInboxIndex;
 
@@ -60,6 +71,10 @@ public final class Merger {
 
   /** Requests a round at {@code millis}; 0 means as soon as possible. */
   public void scheduleRound(long millis) {
+    if (millis == 0 && !isRoundDue) {
+      isRoundDue = true;
+      dueNanos = context.scheduler.getNanoTime();
+    }
     timer.scheduleAt(millis);
   }
 
@@ -97,7 +112,10 @@ public final class Merger {
   }
 
   private void runRound() {
-    long deadlineNanos = context.scheduler.getNanoTime() + ROUND_NANOS;
+    long startNanos = context.scheduler.getNanoTime();
+    long waitNanos = isRoundDue ? startNanos - dueNanos : 0;
+    long deadlineNanos = startNanos + Math.clamp(waitNanos / 2, ROUND_NANOS, MAX_ROUND_NANOS);
+    isRoundDue = false;
     repeatUntil(deadlineNanos, () -> mergeNextItems(deadlineNanos));
     streams.forwardCompositions(queue);
     if (repeatUntil(deadlineNanos, this::mergeQueued)) {
