@@ -17,6 +17,12 @@ public interface ChangeListener {
     return Integer.MAX_VALUE;
   }
 
+  /**
+   * Called before the executed form of a remote edit repeats the merge of a text, or resolves its
+   * joins. That takes far longer than the edit itself, and ends with {@link #onEdit}.
+   */
+  default void onTextMergeStarted() {}
+
   /** Called once {@code edit} is committed, if its executed form was not computed. */
   default void onOverflow(Edit edit) {}
 }

@@ -359,7 +359,13 @@ public final class Document extends StateView {
                 return null;
               }
               budget.addMerges(nodes.getTouchedNodes());
-              return listener == null || budget.isExhausted(listener) ? null : computeChanges();
+              if (listener == null || budget.isExhausted(listener)) {
+                return null;
+              }
+              if (nodes.getTouchedNodes().stream().anyMatch(Node::hasDerivedText)) {
+                listener.onTextMergeStarted();
+              }
+              return computeChanges();
             });
     commitEdits(edits);
     notifyListener(edits.getLast(), changes);

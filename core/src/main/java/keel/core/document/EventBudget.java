@@ -1,6 +1,7 @@
 package keel.core.document;
 
 import java.util.List;
+import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.Node;
 
@@ -20,10 +21,11 @@ final class EventBudget {
   void addMerges(List<Node> touchedNodes) {
     for (Node node : touchedNodes) {
       if (node.getList(EntryKind.TEXT_HEAD).size() > 1) {
-        cost +=
-            node.getEntries().length
-                + node.listTombstones().size()
-                + node.text.length() / CHARACTERS_PER_ENTRY;
+        cost += node.getEntries().length + node.text.length() / CHARACTERS_PER_ENTRY;
+        cost += node.getList(EntryKind.TOMBSTONE).size();
+        for (Entry.TextMerge merge : node.<Entry.TextMerge>getList(EntryKind.TEXT_MERGE)) {
+          cost += merge.tombstones().size();
+        }
       }
     }
   }

@@ -119,6 +119,7 @@ public final class EventStream implements Handler, ReplicaListener, ChangeListen
   private final Replica replica;
   private final Supplier<People> people;
   private final List<Subscriber> subscribers = new CopyOnWriteArrayList<>();
+  private final EventRateLimit rateLimit = new EventRateLimit(System::nanoTime);
   private long sequence;
   private boolean isSuspended;
 
@@ -171,6 +172,11 @@ public final class EventStream implements Handler, ReplicaListener, ChangeListen
   }
 
   private void resumeEvents() {
+    if (rateLimit.isExceeded()) {
+      eventLoop.schedule(this::resumeEvents, SUSPENSION_MILLIS, TimeUnit.MILLISECONDS);
+      resetSubscribers();
+      return;
+    }
     isSuspended = false;
     updateChangeListener();
     resetSubscribers();
@@ -186,6 +192,11 @@ public final class EventStream implements Handler, ReplicaListener, ChangeListen
   }
 
   @Override
+  public void onTextMergeStarted() {
+    rateLimit.startMerge();
+  }
+
+  @Override
   public void onOverflow(Edit edit) {
     sequence++;
     resetSubscribers();
@@ -193,10 +204,18 @@ public final class EventStream implements Handler, ReplicaListener, ChangeListen
 
   @Override
   public void onEdit(Edit edit, List<TreeChange> changes) {
+    rateLimit.addEvent(changes);
     if (changes.size() > MAX_CHANGE_COUNT) {
       onOverflow(edit);
-      return;
+    } else {
+      sendEvent(edit, changes);
     }
+    if (rateLimit.isExceeded()) {
+      suspendEvents();
+    }
+  }
+
+  private void sendEvent(Edit edit, List<TreeChange> changes) {
     long editSequence = ++sequence;
     // Statements have no author, so a series of them does not rebuild the people for each.
     String author =
