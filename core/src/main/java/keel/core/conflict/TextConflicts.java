@@ -7,6 +7,8 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -346,12 +348,12 @@ public final class TextConflicts {
     }
     versions.sort(
         Comparator.comparing(Version::author, sites::compareIds).thenComparing(Version::text));
+    LongSet authors = LongOpenHashSet.toSet(versions.stream().mapToLong(Version::author));
     group.stream()
         .map(located -> located.item.content().winner())
         .filter(winner -> winner != PackedIds.NONE)
         .max( // An earlier winner may be hidden by now.
-            Comparator.comparing(
-                    (Long id) -> versions.stream().noneMatch(each -> each.author() == id))
+            Comparator.comparing((Long id) -> !authors.contains(id.longValue()))
                 .thenComparing(sites::compareIds))
         .map(
             winner ->

@@ -1,5 +1,7 @@
 package keel.core.paragraph;
 
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -57,6 +59,11 @@ final class FamilyVersions {
   private final Long2ObjectMap<List<Piece>> piecesByMember = new Long2ObjectOpenHashMap<>(2);
   private final Long2ObjectMap<List<Lifetime>> startsByMember = new Long2ObjectOpenHashMap<>(0);
 
+  /** By site, the highest id in the context of any gap. */
+  private final Int2LongMap prunedIds = new Int2LongOpenHashMap(0);
+
+  private boolean hasTruncatedGap;
+
   FamilyVersions(NodeSource nodes, Node family, TextHeads heads) {
     this.family = family;
     this.heads = heads;
@@ -96,7 +103,11 @@ final class FamilyVersions {
     Change removal = Change.COMMON;
     for (long id : gap.context()) {
       removal = removal.combineWith(getChange(id));
+      if (id > prunedIds.get(PackedIds.getSiteIndex(id))) {
+        prunedIds.put(PackedIds.getSiteIndex(id), id);
+      }
     }
+    hasTruncatedGap |= gap.isTruncated();
     removal = new Change(gap.id(), removal.seenBy(), true);
     removalsByGap.put(gap.id(), removal);
     if (!removal.isCommon()) {
@@ -274,12 +285,23 @@ final class FamilyVersions {
         addRemoval(tombstone, index, index + 1, getChange(tombstone.getRemovalId(index)));
       }
     }
-    if (!family.hasKind(EntryKind.TEXT_GAP)) {
+    if (!mayMeetGap(tombstone)) {
       return;
     }
     for (Entry.TextGap gap : gapIndex.listOverlapping(tombstone.key(), tombstone.getLastKey())) {
       addPrunedRemovals(tombstone, keyCount, gap);
     }
+  }
+
+  /** Most disputed copies are newer than all that was pruned, so no gap is searched for them. */
+  private boolean mayMeetGap(Entry.Tombstone tombstone) {
+    long newestId = tombstone.getInsertionId();
+    int site = PackedIds.getSiteIndex(newestId);
+    long oldestId = newestId - Math.max(0, tombstone.characters().length() - 1);
+    return family.hasKind(EntryKind.TEXT_GAP)
+        && (hasTruncatedGap
+            || site == SiteTable.INITIAL_SITE
+            || (tombstone.copy() == Run.ORIGINAL ? oldestId : newestId) <= prunedIds.get(site));
   }
 
   /** Another author, or a merge, may have removed the same copy, and that tombstone was pruned. */

@@ -79,6 +79,9 @@ final class TextHeads implements Heads {
   private final Long2ObjectMap<Long2ObjectMap<Change>> changesByFamily =
       new Long2ObjectOpenHashMap<>(2);
 
+  private final Long2ObjectMap<List<Entry.TextSides>> disputedSidesByFamily =
+      new Long2ObjectOpenHashMap<>(0);
+
   TextHeads(NodeSource nodes, Joins joins, List<Node> families) {
     for (Node family : families) {
       commonIds.put(family.id, new Int2LongOpenHashMap(4));
@@ -228,6 +231,12 @@ final class TextHeads implements Heads {
       return Change.COMMON;
     }
     return changesByFamily.get(family.id).computeIfAbsent(id, _ -> computeChange(family, id));
+  }
+
+  @Override
+  public List<Entry.TextSides> listDisputedSides(Node family) {
+    return disputedSidesByFamily.computeIfAbsent(
+        family.id, _ -> Heads.super.listDisputedSides(family));
   }
 
   private Change computeChange(Node family, long id) {

@@ -1,5 +1,8 @@
 package keel.core.text;
 
+import java.util.List;
+import keel.core.state.Entry.TextSides;
+import keel.core.state.EntryKind;
 import keel.core.state.Node;
 
 /** The concurrent versions of a text, numbered from the latest to the earliest. */
@@ -10,4 +13,11 @@ public interface Heads {
 
   /** Returns the change {@code id} of the text of {@code family}. */
   Change getChange(Node family, long id);
+
+  /** Returns the entries of sides whose winner some head has not seen, in the stored order. */
+  default List<TextSides> listDisputedSides(Node family) {
+    return family.<TextSides>getList(EntryKind.TEXT_SIDE).stream()
+        .filter(entry -> !getChange(family, entry.winner()).isCommon())
+        .toList();
+  }
 }

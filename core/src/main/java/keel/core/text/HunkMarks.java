@@ -102,7 +102,7 @@ record HunkMarks(List<Cell> hunk, Heads heads, SiteTable sites) {
    * them.
    */
   void addHiddenMarks(Node family, Branch branch, List<Entry.Markup> marks) {
-    for (Entry.TextSides entry : family.<Entry.TextSides>getList(EntryKind.TEXT_SIDE)) {
+    for (Entry.TextSides entry : heads.listDisputedSides(family)) {
       for (HiddenSide side : entry.sides()) {
         if (side.marks().isEmpty()
             || heads.getChange(family, entry.winner()).isSeenBy(branch.head())

@@ -1,5 +1,7 @@
 package keel.core.text;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -61,25 +63,22 @@ final class SideBuilder {
   }
 
   void addSides(Patch patch) {
-    List<Entry.TextSides> entries = family.getList(EntryKind.TEXT_SIDE);
-    List<Entry.TextSides> closedEntries =
-        entries.stream().filter(Entry.TextSides::isClosed).toList();
-    Set<VersionKey> listedVersions = new HashSet<>();
-    SideIndex index = new SideIndex(family);
-    for (Entry.TextSides entry : entries) {
-      if (entry.isClosed() || !overlapsHunk(entry)) {
-        continue;
-      }
-      if (isInHunk(entry) && isContinued(entry)) {
+    LongSet continuedIds = new LongOpenHashSet(0);
+    for (Entry.TextSides entry : heads.listDisputedSides(family)) {
+      if (!entry.isClosed() && overlapsHunk(entry) && isInHunk(entry) && isContinued(entry)) {
+        continuedIds.add(entry.id());
         removeEntry(entry, patch);
-      } else if (hasAllShownWords(entry)) {
-        index.listOpenSides(entry).forEach(side -> listedVersions.add(createKey(side)));
       }
     }
     if (hunk.listHiddenSides().isEmpty() && hunk.equalSides().isEmpty()) {
       return;
     }
+    List<Entry.TextSides> closedEntries =
+        family.<Entry.TextSides>getList(EntryKind.TEXT_SIDE).stream()
+            .filter(Entry.TextSides::isClosed)
+            .toList();
     List<Change> changes = rankChanges();
+    Set<VersionKey> listedVersions = collectListedVersions(changes, continuedIds);
     long winner = findAuthor(hunk.sides().getFirst(), changes);
     Entry.TextSides entry =
         new Entry.TextSides(winner, winner, lower, upperFamily, upper, false, new ArrayList<>());
@@ -104,6 +103,34 @@ final class SideBuilder {
           .insertedEntries()
           .add(new Patch.Item<>(family.id, Confirmations.createConfirmation(entry, shown)));
     }
+  }
+
+  /** Returns the stored sides that may equal a hidden side of the hunk. */
+  private Set<VersionKey> collectListedVersions(List<Change> changes, LongSet continuedIds) {
+    LongSet authors = new LongOpenHashSet();
+    hunk.listHiddenSides().forEach(branch -> authors.add(findAuthor(branch, changes)));
+    Set<VersionKey> versions = new HashSet<>();
+    SideIndex index = null;
+    for (Entry.TextSides entry : family.<Entry.TextSides>getList(EntryKind.TEXT_SIDE)) {
+      if (!entry.isClosed()
+          && hasAnyAuthor(entry, authors)
+          && !continuedIds.contains(entry.id())
+          && overlapsHunk(entry)
+          && hasAllShownWords(entry)) {
+        index = index == null ? new SideIndex(family) : index;
+        index.listOpenSides(entry).forEach(side -> versions.add(createKey(side)));
+      }
+    }
+    return versions;
+  }
+
+  private static boolean hasAnyAuthor(Entry.TextSides entry, LongSet authors) {
+    for (HiddenSide side : entry.sides()) {
+      if (authors.contains(side.author())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** An equal text that replaces fewer words is another version. */

@@ -13,6 +13,7 @@ import keel.core.state.EntryKind;
 import keel.core.state.HiddenSide;
 import keel.core.state.Node;
 import keel.core.state.PackedIds;
+import org.jspecify.annotations.Nullable;
 
 /** Matches the copies of a side, of which each peer that stores the same merge writes one. */
 public final class SideIndex {
@@ -48,16 +49,11 @@ public final class SideIndex {
   private final Set<ClosedKey> closedKeys;
 
   /** The authors of archived sides. Only their sides are compared by id, which costs a hash. */
-  private final LongSet archivedAuthors = new LongOpenHashSet(0);
+  private @Nullable LongSet archivedAuthors;
 
   public SideIndex(Node family) {
     entries = family.getList(EntryKind.TEXT_SIDE);
-    for (TextSides entry : entries) {
-      if (entry.sides().getFirst().isArchived()) {
-        entry.sides().forEach(side -> archivedAuthors.add(side.author()));
-      }
-    }
-    closedKeys = collectKeys(true);
+    closedKeys = entries.stream().anyMatch(TextSides::isClosed) ? collectKeys(true) : Set.of();
   }
 
   /** Returns whether {@code closing}, once it is closed, closes {@code side} of {@code entry}. */
@@ -112,9 +108,22 @@ public final class SideIndex {
   }
 
   private ClosedKey createKey(TextSides entry, HiddenSide side) {
+    if (archivedAuthors == null) {
+      archivedAuthors = collectArchivedAuthors();
+    }
     return archivedAuthors.contains(side.author())
         ? ClosedKey.ofArchived(entry, side)
         : new ClosedKey(entry, side);
+  }
+
+  private LongSet collectArchivedAuthors() {
+    LongSet authors = new LongOpenHashSet(0);
+    for (TextSides entry : entries) {
+      if (entry.sides().getFirst().isArchived()) {
+        entry.sides().forEach(side -> authors.add(side.author()));
+      }
+    }
+    return authors;
   }
 
   private Set<ClosedKey> collectKeys(boolean isClosed) {

@@ -59,6 +59,26 @@ class ContendedTextTest {
   }
 
   /** Counts the entries of text sides after {@code roundCount} concurrent changes of one number. */
+  @Test
+  void textIsPrunedAfterTheFirstOfItsAuthorsHasLeft() {
+    for (int absent = 0; absent < 3; absent++) {
+      List<Peer> peers = Scenario.createPeers("R(t'Set 1000 Nm, then check')", 3);
+      for (int value = 1001; value < 1013; value++) {
+        peers.get(value % 3).spliceText("t", 4, 4, Integer.toString(value));
+        if (value % 3 == 0) {
+          Peer.synchronize(peers);
+        }
+      }
+      Peer.synchronize(peers);
+      Peer author = peers.get((absent + 1) % 3);
+      for (int count = 0; count < 2000; count++) {
+        author.spliceText("t", 0, 1, "S");
+      }
+      assertThat(author.document.lookUp(author.getId("t")).getList(EntryKind.TOMBSTONE))
+          .hasSizeLessThan(1600);
+    }
+  }
+
   private static int countSideEntries(int roundCount) {
     List<Peer> peers = Scenario.createPeers("R(t'Set 1000 Nm')", 3);
     int value = 1000;

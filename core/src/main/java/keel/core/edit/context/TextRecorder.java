@@ -43,6 +43,10 @@ public final class TextRecorder {
     void onRemoval(int[] key, String characters, long copy);
   }
 
+  // The mean number of edits from one cleanup to the next; see journal/edit-cost.md.
+  private static final int SIDES_PER_CLEANUP_INTERVAL = 40;
+  private static final int MAX_CLEANUP_INTERVAL = 32;
+
   private final EditContext edit;
 
   /** For each family that has been opened, the heads that it had. */
@@ -103,7 +107,7 @@ public final class TextRecorder {
           && !FormatOneHead.areMerged(family.getList(EntryKind.WORD_CHANGE), List.of(family))) {
         uncoveredFamilies.add(family.id);
       }
-      if (family.getList(EntryKind.TEXT_HEAD).size() > 1) {
+      if (family.getList(EntryKind.TEXT_HEAD).size() > 1 && isCleanupDue(family)) {
         // The merge may remove the copy that makes another one redundant.
         new SideIndex(resolved)
             .listRedundantEntries().stream()
@@ -126,6 +130,19 @@ public final class TextRecorder {
       recordJoinChanges(family, resolution);
       formerMarks.put(family.id, new FormerMarks(family.text, family.getList(EntryKind.MARK)));
     }
+  }
+
+  /**
+   * Removing redundant entries, pruning and archiving each read all entries and change no shown
+   * text. In a text with many sides, only a pseudo-random share of the edits does so.
+   */
+  private boolean isCleanupDue(Node family) {
+    int interval =
+        Math.clamp(
+            family.getList(EntryKind.TEXT_SIDE).size() / SIDES_PER_CLEANUP_INTERVAL,
+            1,
+            MAX_CLEANUP_INTERVAL);
+    return Math.floorMod(edit.sites.hashId(edit.getFirstId()), interval) == 0;
   }
 
   private void recordJoinChanges(Node family, TextResolution resolution) {
@@ -329,8 +346,10 @@ public final class TextRecorder {
       TextContext context = new TextContext();
       for (Node family : families) {
         finished.add(family.id);
-        Tombstones.prune(edit, family);
-        new SideArchiver(edit, family).archiveOldSides();
+        if (isCleanupDue(family)) {
+          Tombstones.prune(edit, family);
+          new SideArchiver(edit, family).archiveOldSides();
+        }
         List<Entry.TextHead> heads = listFormerHeads(family.id);
         if (families.size() == 1
             && heads.size() == 1

@@ -46,6 +46,9 @@ final class Tombstones {
   /** The merges of this many generations stay, however many peers have stored them. */
   private static final int RECENT_MERGE_GENERATION_COUNT = 3;
 
+  /** A site counts as active in a text if it has stored a merge of the last so many generations. */
+  private static final int ACTIVE_GENERATION_COUNT = 16;
+
   private Tombstones() {}
 
   /** Extends the tombstone of the previous keystroke if it can, which cancels in a composition. */
@@ -155,16 +158,32 @@ final class Tombstones {
   }
 
   /**
-   * Returns the weight above which this edit prunes. In a contended text it is pseudo-random, up to
-   * three times the limit and rarely low, so that few peers write the same gaps concurrently.
+   * Returns the weight above which this edit prunes. Peers that prune concurrently each write the
+   * same gaps. In a contended text one site therefore prunes first; the others have a much higher,
+   * pseudo-random threshold, in case that site has left.
    */
   private static long computeThreshold(EditContext edit, Node family, int maxWeight) {
     if (family.getList(EntryKind.TEXT_SIDE).size() < MIN_CONTENDED_CONFLICT_COUNT) {
       return maxWeight;
     }
+    if (isFirstRecentSite(edit, family)) {
+      return maxWeight * 3L / 2;
+    }
     double uniform =
         (Hashes.mix(edit.sites.hashId(edit.getFirstId())) >>> 1) / (double) Long.MAX_VALUE;
-    return (long) (maxWeight * (1 + 2 * StrictMath.cbrt(uniform)));
+    return (long) (maxWeight * (3 + 2 * StrictMath.cbrt(uniform)));
+  }
+
+  /** Returns whether no site that precedes this edit's has stored one of the latest merges. */
+  private static boolean isFirstRecentSite(EditContext edit, Node family) {
+    int firstRecent = getNextMergeGeneration(family) - ACTIVE_GENERATION_COUNT;
+    return family.<Entry.TextMerge>getList(EntryKind.TEXT_MERGE).stream()
+        .filter(merge -> merge.generation() >= firstRecent)
+        .limit(1) // The list is ordered by site.
+        .allMatch(
+            merge ->
+                edit.isOwnSite(merge.id())
+                    || edit.sites.compareIds(edit.getFirstId(), merge.id()) < 0);
   }
 
   /** Merges have a limit of their own. */
