@@ -39,6 +39,7 @@ the [docs](../README.md) describe the present product. Notes on single faults ar
 - [Composed operations](composition.md)
 - [The cost of an open editor's conflict refresh](conflict-cache.md)
 - [The first conflict list of an aged manual](conflict-candidates.md)
+- [The cost of an edit under legal but extreme traffic](edit-cost.md)
 - [Heals and faults on 150 machines with shared Wi-Fi](heal-on-wifi.md)
 - [The bytes of a heavy shift in format 4](heavy-shift-bytes.md)
 - [Where a heal spends its time](heal-time.md)
