@@ -34,3 +34,17 @@ The rejected options were judged on paper, not built.
 400,000 nodes and 700 edits a second: 2.6, 2.7, 4.5 and 2.5 s. The restored copy held all 7,732 edits
 that were acknowledged before its backup began, and merged to the same export. That run met no
 checkpoint, so `BackupTest` writes large edits until three logs have been archived.
+
+## After 10,000,000 edits
+
+A backup took 242 s and `keel verify` 233 s, since both walked the memory area as a tree, which reads its compressed blocks at random.
+
+- **`RecordCheck` reads all records once, in the order of their keys.** A sum of hashes compares the child lists with the nodes' positions, and the same pass computes the tree hash.
+  `keel verify` takes 19 s.
+- **A backup checks deleted nodes only by their checksums,** and takes 9.4 s. Decoding them finds no fault of the copying. The running peer's scrub finds a record that was
+  wrong before its checksum, and a restore, which can repair it, still decodes everything.
+- **`--previous` links unchanged files.** An unchanged manual of 856 MB then took 9 MB and 8.8 s. So it saves space and writes, not time on a local disk: each file is compared with the source and
+  verified, since a link to a damaged file would spoil every later backup.
+- Updating a backup in place was rejected. A killed update would leave the only backup inconsistent.
+
+These are single runs with a heap of 256 MB and files in the page cache, at a load average of 120 on 32 cores. The time still grows with the history.

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The live or the archivable records that interrupted transfers have stored. A source names a group
  * by its digest only if it would send the same bytes, so the result of a transfer is exactly the
- * checkpoint of its last source. Immutable. See journal/resumed-join.md.
+ * checkpoint of its last source. Immutable. See journal/interrupted-join.md.
  */
 final class RetainedRecords {
   static final RetainedRecords EMPTY = new RetainedRecords();
