@@ -51,6 +51,7 @@ public final class Subflows {
     subflow.setState(Connection.State.SUBFLOW);
     backlogs.put(subflow, new Backlog());
     isNumbering = true;
+    context.trace("has subflows to", primary, backlogs.size());
   }
 
   void removeSubflow(Connection subflow) {
