@@ -120,7 +120,7 @@ public final class Inbox {
         && (items.isEmpty()
             || !connection.isInTree()
             || (context.getMillis() - progressMillis
-                    < MAX_BLOCKED_MILLIS + 3 * connection.getRecoveryMillis()
+                    < MAX_BLOCKED_MILLIS + connection.getCongestedMillis()
                 && (editBytes < Outbox.MAX_EDIT_BYTES || items.peek() instanceof Edits)));
   }
 
