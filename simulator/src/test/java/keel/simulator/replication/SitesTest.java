@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each byte must cross the link between two sites about once, in virtual time. */
 class SitesTest {
-  private enum Failure {
+  enum Failure {
     POWER_LOSS,
     PAUSE,
     FULL_DISK,
@@ -92,6 +92,26 @@ class SitesTest {
     for (long seed = 1; seed <= 2; seed++) {
       SimulatedSites sites = createYards(seed);
       assertFailover(sites, sites.findParent(sites.listGateways().getFirst()), failure);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void editsFlowWithinThreeSecondsAfterThePeerThatHadAllFarLinksFails(Failure failure) {
+    for (long seed = 1; seed <= 3; seed++) {
+      SimulatedSites sites = new SimulatedSites(seed, 5, 5, new AccessLink(50, 80));
+      SimulatedPeer root = sites.cluster.peers.getFirst();
+      sites.cluster.peers.forEach(peer -> peer.isInboundBlocked = peer != root);
+      sites.listPeers(0).stream()
+          .skip(1)
+          .flatMap(peer -> peer.listOpenLinks().stream())
+          .filter(end -> end.getRemoteEnd().owner.zone == 1)
+          .forEach(SimulatedLink::reset);
+      sites.network.runFor(20_000);
+      sites.cluster.peers.forEach(peer -> peer.isInboundBlocked = false);
+      sites.network.runFor(600_000);
+
+      assertFailover(sites, root, failure);
     }
   }
 
