@@ -68,6 +68,10 @@ the [docs](../README.md) describe the present product. Notes on single faults ar
 - [Sending a checkpoint](history-transfer.md)
 - [How small a join can be after a long history](join-size-bound.md)
 - [A joiner that loses its source](join-witnesses.md)
+- [Resuming a join from another source](interrupted-join.md)
+- [The cost of 200,000 past sites](past-sites.md)
+- [Dates and releases after a long history](aged-dates.md)
+- [Edits, changes and the memory area after a long history](aged-queries.md)
 - [A second copy of the log](log-mirror.md)
 - [Pictures](pictures.md)
 - [What a release stores of its content](release-content.md)
