@@ -9,3 +9,7 @@ Twenty peers on one machine cannot answer these, because the traffic between sit
 3. With 150 peers of two cores each, do 45 laptops on shared Wi-Fi heal a shift in 1.5 s, and a heavy one in 7 and 10 s?
 
 The smallest clusters for them are 50 machines of 8 cores with 20 peers each, and 300 cores for the third; each also needs a driver.
+
+The first answer to the second question was no: the peers' cores were overloaded, and no export could be compared. That leaves a fourth for the same cluster.
+
+4. At a load that 0.4 cores a peer can merge, do the same faults lose or double an edit? This does not replace the failed run.
