@@ -6,6 +6,10 @@ import static keel.formats.SourceFixture.formatBook;
 import static keel.formats.SourceFixture.formatMap;
 import static keel.formats.SourceFixture.formatTask;
 import static keel.formats.SourceFixture.formatTopic;
+import static keel.formats.WordFixture.formatCell;
+import static keel.formats.WordFixture.formatItem;
+import static keel.formats.WordFixture.formatParagraph;
+import static keel.formats.WordFixture.formatTable;
 import static keel.formats.XmlFixture.applyEdit;
 import static keel.formats.XmlFixture.findNode;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -124,6 +128,89 @@ class HullFilterTest {
                         "Live wires.", "casing is hot.", "Sharp edges.", "2. Torque.")
                     .doesNotContain("grey paint"));
     assertThat(readExports(document).get(ExportFormat.HTML)).doesNotContain("shim");
+  }
+
+  @Test
+  void retainedWarningKeepsItsTableListAndParagraphs() throws IOException {
+    Document document =
+        importChapter(
+            """
+            <procedure><step condition='H1'><para>Fit the shim.</para>
+            <informaltable><tgroup cols='2'><tbody><row><entry><warning><para>WARNING</para></warning></entry>
+            <entry>Steam.</entry></row></tbody></tgroup></informaltable></step>
+            <step condition='H1'><para>Fit the shim.</para><warning><para>Before the next step:</para></warning>
+            <itemizedlist><listitem><para>Wear a visor.</para></listitem></itemizedlist></step>
+            <step condition='H1'><para>Fit the shim.</para>
+            <warning><para>WARNING</para><para>Acid.</para></warning><para>Wear gloves.</para></step>
+            <step><para>Torque.</para></step></procedure>
+            <informaltable><tgroup cols='1'><tbody><row><entry>DANGER</entry></row>
+            <row condition='H1'><entry>Live wires.</entry></row></tbody></tgroup></informaltable>
+            """);
+
+    assertThat(readExports(document))
+        .allSatisfy(
+            (format, text) ->
+                assertThat(text)
+                    .as("%s", format)
+                    .containsSubsequence(
+                        "Steam.",
+                        "Wear a visor.",
+                        "Acid.",
+                        "Wear gloves.",
+                        "4. Torque.",
+                        "Live wires."));
+    assertThat(readExports(document).get(ExportFormat.HTML)).doesNotContain("shim");
+  }
+
+  @Test
+  void wordStepIsExcludedWithOnlyItsIndentedContent() throws Exception {
+    WordFixture word = new WordFixture(directory);
+    word.addNumbering("decimal %1.");
+    String indent = "<w:ind w:left='720'/>";
+    String step = formatParagraph("Fit the shim.", WordFixture.formatNumbering(1, 0) + indent);
+    Document document =
+        addHulls(
+            XmlFixture.createDocument(
+                word.importBody(
+                        step,
+                        formatParagraph("Note: it is thin.", indent),
+                        formatParagraph("Oil the shim.", indent),
+                        formatTable(formatCell("", "A shim of 2 mm"))
+                            .replace("<w:tbl>", "<w:tbl><w:tblPr><w:tblInd w:w='720'/></w:tblPr>"),
+                        formatParagraph("The following steps need two people."),
+                        formatTable(formatCell("", "85 Nm")),
+                        formatTable(formatCell("", "WARNING") + formatCell("", "Steam.")),
+                        formatTable(formatCell("", "DANGER"), formatCell("", "Live wires.")),
+                        formatParagraph("WARNING"),
+                        formatParagraph("Acid."),
+                        formatParagraph("Wear gloves."),
+                        formatParagraph("Fetch a visor."),
+                        formatItem(0, "Torque."))
+                    .root()));
+    markNode(document, findNode(document, "Fit the shim.").parent(), "H1");
+
+    assertThat(readExports(document))
+        .allSatisfy(
+            (format, text) ->
+                assertThat(text)
+                    .as("%s", format)
+                    .containsSubsequence(
+                        "1. [Not for hull H2]",
+                        "two people.",
+                        "85 Nm",
+                        "Steam.",
+                        "Live wires.",
+                        "Acid.",
+                        "Wear gloves.",
+                        "Fetch a visor.",
+                        "Torque.")
+                    .contains("2. ")
+                    .doesNotContain("shim", "condition"));
+    XmlFixture.assertValidDocBook(
+        5,
+        List.of(
+            Files.writeString(
+                directory.resolve("h2.xml"), exportText(document, ExportFormat.XML))));
   }
 
   @Test

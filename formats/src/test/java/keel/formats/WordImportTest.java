@@ -158,6 +158,36 @@ class WordImportTest {
   }
 
   @Test
+  void tableThatLaysOutAWarningBecomesOne() throws IOException {
+    String heading = formatCell("", "Warning");
+    String text = formatCell("", "Steam.");
+    assertThat(
+            word.importBody(
+                    formatTable(heading + text),
+                    formatTable(heading, text),
+                    formatTable(heading + formatCell("", "Cause"), text + text))
+                .root()
+                .children())
+        .extracting(NodeContent::type)
+        .containsExactly("warning", "warning", "informaltable");
+  }
+
+  @Test
+  void referenceToARangeOfStepsDoesNotRepeatTheWord() throws IOException {
+    word.addNumbering("decimal %1.");
+    ImportedManual manual =
+        word.importBody(
+            formatItem(0, formatBookmark("First") + formatRun("Drain.")),
+            formatItem(0, formatBookmark("Last") + formatRun("Fill.")),
+            formatParagraph(
+                formatRun("Repeat steps ")
+                    + formatField("REF First \\r", "1")
+                    + formatRun(" to ")
+                    + formatField("REF Last \\r", "2")));
+    assertThat(printManual(manual)).endsWith("Repeat Step 1 to Step 2");
+  }
+
+  @Test
   void textBoxIsReadOnceAndItsWarningPrecedesItsStep() throws IOException {
     word.addNumbering("decimal %1.");
     String box =

@@ -8,7 +8,6 @@ import keel.core.Id;
 import keel.core.NodeView;
 import keel.core.table.Grid;
 import keel.formats.xml.Reserved;
-import keel.formats.xml.SignalWords;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +21,7 @@ public final class HullFilter {
   private final Presenter presenter;
   private final ManualTree tree;
   private final Hulls hulls;
+  private final WarningParts warningParts;
 
   /** By table, the rows that a cell spanning several rows covers. */
   private final Map<Id, Set<Id>> spannedRowsByTable = ManualTree.createCache();
@@ -30,6 +30,7 @@ public final class HullFilter {
     this.presenter = presenter;
     this.tree = tree;
     this.hull = hull;
+    warningParts = new WarningParts(presenter, tree);
     hulls = hull == null ? new Hulls(List.of()) : Hulls.readHulls(tree.getDocument());
     if (hull != null) {
       hulls.checkHull(hull);
@@ -86,29 +87,13 @@ public final class HullFilter {
         && (role != Role.ROW
             || !(Profile.HEADING_ROWS.contains(node.type())
                 || Profile.HEADING_ROWS.contains(parent.type())
-                || isSpanned(node)));
+                || isSpanned(node)
+                || warningParts.containsWarning(Grids.findTable(tree, node))));
   }
 
-  /**
-   * Returns whether {@code node} is a warning by its type, or is a paragraph or item that starts
-   * with a signal word or follows a bare one.
-   */
+  /** Returns whether {@code node} is a warning, or may be a part of one. */
   public boolean isWarning(NodeView node) {
-    Role role = presenter.findRole(node);
-    if ((role != Role.PARAGRAPH && role != Role.ITEM) || node.parent() == null) {
-      return role.isWarning(node);
-    } else if (startsWithWarningWord(node.text())) {
-      return true;
-    }
-    List<Id> siblings = tree.getChildren(tree.getNode(node.parent()));
-    int index = siblings.indexOf(node.id());
-    String previous =
-        role == Role.PARAGRAPH && index > 0 ? tree.getNode(siblings.get(index - 1)).text() : "";
-    return SignalWords.isBareWord(previous) && startsWithWarningWord(previous);
-  }
-
-  private static boolean startsWithWarningWord(String text) {
-    return !SignalWords.findSignalWord(text).matches("|note");
+    return warningParts.isWarningPart(node);
   }
 
   /** Returns whether {@code node} is a note, caution or warning, or is in one. */

@@ -70,6 +70,41 @@ final class Admonitions {
     return result;
   }
 
+  /**
+   * Returns a warning around {@code block} if that is a table of one or two cells with words, of
+   * which only the first starts with a warning. Returns any other block unchanged.
+   */
+  static Block convertLayoutTable(Block block) {
+    if (!block.node().name.equals("informaltable")) {
+      return block;
+    }
+    List<XmlNode> cells =
+        block.node().getChildren().getFirst().getChildren().stream()
+            .flatMap(rowGroup -> rowGroup.getChildren().stream())
+            .flatMap(row -> row.getChildren().stream())
+            .filter(cell -> Block.collectText(cell).chars().anyMatch(Character::isLetterOrDigit))
+            .toList();
+    List<XmlNode> warnings =
+        cells.stream()
+            .flatMap(cell -> cell.getChildren().stream())
+            .filter(node -> node.name.matches("danger|warning|caution|important"))
+            .toList();
+    if (cells.size() > 2
+        || warnings.size() != 1
+        || !cells.getFirst().getChildren().getFirst().equals(warnings.getFirst())) {
+      return block;
+    }
+    List<XmlNode> content = cells.getFirst().getChildren();
+    XmlNode warning = content.removeFirst();
+    content.addAll(0, warning.getChildren());
+    return new Block(
+        Block.createElement(warning.name, List.of(block.node())),
+        Block.Kind.ADMONITION,
+        0,
+        null,
+        block.indent());
+  }
+
   private static boolean isBare(XmlNode admonition) {
     return admonition.getChildren().size() == 1
         && SignalWords.isBareWord(Block.collectText(admonition));

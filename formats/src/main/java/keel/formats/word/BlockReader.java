@@ -14,6 +14,9 @@ final class BlockReader {
   private static final Pattern HEADING_STYLE = Pattern.compile("(?i)heading ?([1-9])");
   private static final int BODY_OUTLINE_LEVEL = 9;
 
+  /** Word's default distance from the edge of a table to its text, in twentieths of a point. */
+  private static final int CELL_MARGIN = 115;
+
   private final Conversion conversion;
   private final InlineReader inlineReader;
   private final boolean isBody;
@@ -68,7 +71,9 @@ final class BlockReader {
   private List<Block> readBlocks(WordElement parent, boolean allowsSections) throws IOException {
     List<Block> blocks = new ArrayList<>();
     addBlocks(parent, allowsSections, blocks);
-    return Admonitions.joinParagraphs(Captions.attachCaptions(blocks));
+    return Admonitions.joinParagraphs(Captions.attachCaptions(blocks)).stream()
+        .map(Admonitions::convertLayoutTable)
+        .toList();
   }
 
   private void addBlocks(WordElement parent, boolean allowsSections, List<Block> blocks)
@@ -79,7 +84,8 @@ final class BlockReader {
         case "tbl" -> {
           XmlNode table = new TableReader(this, conversion.report).readTable(child);
           if (table != null) {
-            blocks.add(Block.fromNode(table, Kind.OTHER));
+            int indent = child.getChild("tblPr").getChild("tblInd").parseInteger("w", 0);
+            blocks.add(new Block(table, Kind.OTHER, 0, null, indent + CELL_MARGIN));
           }
         }
         case "bookmarkStart" -> pendingBookmarks.add(child.getAttribute("name"));

@@ -24,7 +24,7 @@ final class CrossReferences {
   /** The word before a number, which the text of an {@code xref} would repeat. */
   private static final Pattern TARGET_WORD =
       Pattern.compile(
-          "(?i)(?<!\\p{L})(step|section|chapter|clause|paragraph|table|figure|fig\\.)\\h+$");
+          "(?i)(?<!\\p{L})(steps?|section|chapter|clause|paragraph|table|figure|fig\\.)\\h+$");
 
   private static final Pattern CAPTION_NUMBER =
       Pattern.compile("(?i)(table|figure|fig\\.)?\\h*[A-Z]?[\\d.\u2011–-]+[a-z]?");

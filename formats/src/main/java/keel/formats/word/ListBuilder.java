@@ -10,7 +10,8 @@ import keel.formats.xml.XmlNode;
 
 /**
  * Nests the flat paragraphs of Word. Items with consecutive numbers form one list, whatever stands
- * between them, so that the numbers stay consecutive when the list is edited.
+ * between them, so that the numbers stay consecutive when the list is edited. An item holds only
+ * what is indented under it, because its condition, move or deletion affects all its content.
  */
 final class ListBuilder {
   private static final int MAX_DEPTH = 18;
@@ -76,37 +77,37 @@ final class ListBuilder {
         next = contentEnd;
       }
       boolean hasSibling = next < end && isItem(next) && isSibling(index, next);
-      if (hasSibling) {
-        // A warning before the next step is not part of this one.
-        for (contentEnd = next; blocks.get(contentEnd - 1).kind() == Block.Kind.ADMONITION; ) {
-          contentEnd--;
-        }
-      }
       item.getChildren().addAll(nestRange(index + 1, contentEnd, depth + 1));
       if (!hasSibling) {
         return contentEnd;
       }
-      blocks.subList(contentEnd, next).forEach(warning -> list.getChildren().add(warning.node()));
+      list.getChildren().addAll(nestRange(contentEnd, next, depth + 1));
       index = next;
     }
   }
 
-  /** Returns the first index from {@code start} whose block is not indented under the item. */
+  /**
+   * Returns the end of the blocks from {@code start} that are indented under the item. It excludes
+   * trailing warnings, which apply to the next step.
+   */
   private int findIndentedEnd(int itemIndex, int start, int end) {
     int indent = blocks.get(itemIndex).indent();
-    int index = start;
-    for (; index < end; index++) {
+    int indentedEnd = start;
+    for (int index = start; index < end; index++) {
       Block block = blocks.get(index);
       boolean isIndented =
           isItem(index)
               ? block.indent() > indent
                   && !getMarker(index).listId().equals(getMarker(itemIndex).listId())
-              : indent > 0 && block.indent() >= indent && block.kind() != Block.Kind.ADMONITION;
+              : indent > 0 && block.indent() >= indent;
       if (!isIndented) {
         break;
       }
+      if (block.kind() != Block.Kind.ADMONITION) {
+        indentedEnd = index + 1;
+      }
     }
-    return index;
+    return indentedEnd;
   }
 
   private boolean isSibling(int index, int nextIndex) {

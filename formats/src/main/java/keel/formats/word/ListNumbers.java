@@ -26,7 +26,7 @@ final class ListNumbers {
   }
 
   void numberLists(XmlNode root) {
-    numberDescendants(root, 0, "");
+    numberDescendants(root, 0, "", false);
     boolean isContinued = false;
     for (XmlNode list : outermostLists.reversed()) {
       if (!isContinued
@@ -38,19 +38,22 @@ final class ListNumbers {
     }
   }
 
-  /** {@code depth} counts the numbered items around {@code node}, whose number is {@code path}. */
-  private void numberDescendants(XmlNode node, int depth, String path) {
+  /**
+   * {@code depth} counts the numbered items around {@code node}, whose number is {@code path}.
+   * {@code isBetweenItems} is true in content that stands between two numbered items.
+   */
+  private void numberDescendants(XmlNode node, int depth, String path, boolean isBetweenItems) {
     if (node.name.equals("section")) {
       report.setHeading(Block.collectText(node.getChildren().getFirst()));
     }
     boolean isNumbered = node.name.equals("orderedlist");
     if (isNumbered) {
-      setAttributes(node, depth);
+      setAttributes(node, depth, isBetweenItems);
     }
     for (XmlNode child : node.getChildren()) {
       Marker marker = isNumbered ? markers.get(child) : null;
       if (marker == null) {
-        numberDescendants(child, depth, path);
+        numberDescendants(child, depth, path, isBetweenItems || isNumbered);
         continue;
       }
       String own = Numeral.formatOrdinal(marker.ordinal(), marker.numeration());
@@ -61,20 +64,22 @@ final class ListNumbers {
             "the item %s has the number %s in Keel"
                 .formatted(ImportReport.quoteText(marker.label()), shown));
       }
-      numberDescendants(child, depth + 1, itemPath);
+      numberDescendants(child, depth + 1, itemPath, isBetweenItems);
     }
   }
 
-  private void setAttributes(XmlNode list, int depth) {
+  private void setAttributes(XmlNode list, int depth, boolean isBetweenItems) {
     Marker first = getMarker(list.getChildren().getFirst());
-    if (!first.numeration().equals(Numeral.getDefaultNumeration(depth))) {
+    boolean isOutermost = depth == 0 && !isBetweenItems;
+    // The XML export moves a list between items into the next one, which changes its default.
+    if (isBetweenItems || !first.numeration().equals(Numeral.getDefaultNumeration(depth))) {
       list.setAttribute("numeration", first.numeration());
     }
     if (first.isInherited() && depth > 0) {
       list.setAttribute("inheritnum", "inherit");
     }
     Marker previous =
-        depth > 0 || outermostLists.isEmpty()
+        !isOutermost || outermostLists.isEmpty()
             ? null
             : getMarker(outermostLists.getLast().getChildren().getLast());
     if (previous != null
@@ -85,7 +90,7 @@ final class ListNumbers {
     } else if (first.ordinal() != 1) {
       list.setAttribute("startingnumber", Integer.toString(first.ordinal()));
     }
-    if (depth == 0) {
+    if (isOutermost) {
       outermostLists.add(list);
     }
   }
