@@ -26,8 +26,13 @@ dropped unmeasured. The jars are now in `lib/word`, behind `PoiClassLoader`. A s
 ## Mapping decisions
 
 - **Items with consecutive numbers are one list**, whatever stands between them. Two lists with a start number repeat numbers after a move.
-  A warning between steps stays between them, and other content goes into the earlier step. Only lists in different cells or
-  sections use `continuation`.
+  Only lists in different cells or sections use `continuation`.
+- **A step holds only what Word indents under it**, without trailing warnings. The rest is a child of the list, between the steps.
+  The first rule put everything but a trailing warning into the earlier step, on the guess that the parent affects only the indent.
+  But a [hull condition](hulls.md) on that step then removed "the following steps need two people". The later step would be a guess too.
+  DocBook allows nothing between steps, so the XML export writes such content at the start of the next one, outside its condition.
+- **A table of one or two text cells that starts with a warning is wrapped in that warning.** With only the signal cell as the warning,
+  the PDF could end a sheet between the table and its step. A larger table stays a table, since "Warning" may be a column heading.
 - **Captions keep their number, headings do not.** Text often says "Table 4" without a field, and a fixed caption number cannot collide
   with Keel's "Table 2-1". A fixed heading number would be wrong after the first move, so a changed one is reported.
 - **A caption between two tables stays a paragraph.** Both conventions exist, and a wrong title gives the wrong torque.
