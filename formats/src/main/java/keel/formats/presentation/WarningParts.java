@@ -57,7 +57,9 @@ final class WarningParts {
 
   private boolean startsWarning(NodeView node) {
     Role role = presenter.findRole(node);
-    return role == Role.PARAGRAPH || role == Role.ITEM ? hasSignalWord(node) : role.isWarning(node);
+    return (role == Role.PARAGRAPH || role == Role.ITEM)
+        ? hasSignalWord(node)
+        : role.isWarning(node);
   }
 
   private static boolean hasSignalWord(NodeView node) {
