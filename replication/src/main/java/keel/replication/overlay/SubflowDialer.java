@@ -15,7 +15,7 @@ import keel.replication.wire.Tuning;
  * dialed the link dials them, since the other may be unreachable. They close when they fall silent.
  */
 public final class SubflowDialer {
-  /** See journal/zones.md for the rates with other counts. */
+  /** The property is for comparisons with a single connection; see journal/zones.md. */
   private static final int SUBFLOW_COUNT = Integer.getInteger("keel.replication.subflows", 8);
 
   private static final long MAX_QUEUE_MILLIS = 150;
