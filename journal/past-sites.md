@@ -30,6 +30,8 @@ A joiner with a heap of 256 MB saves ten times a second until it has the history
 
 Before, 19 of about 450 MB arrived in the first 90 s. The slowest save is the first, which logs the whole version.
 
+On a new manual with 200,000 sites, the history took 6 s instead of 145 s, and the slowest save 267 ms instead of 14 s, at a load average of about 90.
+
 ## Limits that remain
 
 The header, the first save of a start and each request for history still name every site, at 2 to 5 MB each.
