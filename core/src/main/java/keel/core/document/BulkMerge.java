@@ -41,7 +41,7 @@ public final class BulkMerge {
   public void mergeBlocks(Consumer<CompositionMerge> runner) {
     fork.nodes.minimizeCache();
     fork.records.startScan();
-    for (List<EncodedComposition> group : CompositionMerge.groupCompositions(pending.get())) {
+    for (List<EncodedComposition> group : CompositionGroups.divideCompositions(pending.get())) {
       runner.accept(new CompositionMerge(fork, group));
     }
     fork.nodes.evictAllNodes();

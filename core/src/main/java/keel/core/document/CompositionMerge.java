@@ -2,8 +2,6 @@ package keel.core.document;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2IntMap;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -51,7 +49,7 @@ public final class CompositionMerge {
   private final @Nullable LongSet namedNodes;
 
   /**
-   * Advances the fork's version by {@code compositions}, a result of {@link #groupCompositions}.
+   * Advances the fork's version by {@code compositions}, one of the {@link CompositionGroups}.
    *
    * @throws MalformedDataException if that version lacks an edit that must precede a composition
    */
@@ -74,30 +72,6 @@ public final class CompositionMerge {
             ? new CombiningDecoder(compositions, header.sites, startVersion)
             : new CompositionDecoder(compositions.getFirst(), header.sites, header.version);
     namedNodes = isCombined ? null : new LongOpenHashSet();
-  }
-
-  /**
-   * Divides {@code compositions} into the longest runs that can be combined: those in which the
-   * ranges of each site follow each other without a gap or an overlap. A whole state stays alone.
-   */
-  static List<List<EncodedComposition>> groupCompositions(List<EncodedComposition> compositions) {
-    List<List<EncodedComposition>> groups = new ArrayList<>();
-    Long2IntMap endCounters = new Long2IntOpenHashMap();
-    for (EncodedComposition composition : compositions) {
-      List<EncodedComposition.Site> ranges =
-          composition.getSites().stream().filter(site -> site.to() > site.from()).toList();
-      if (groups.isEmpty()
-          || composition.getEditCount() == 0
-          || groups.getLast().getFirst().getEditCount() == 0
-          || ranges.stream()
-              .anyMatch(site -> endCounters.getOrDefault(site.id(), site.from()) != site.from())) {
-        groups.add(new ArrayList<>());
-        endCounters.clear();
-      }
-      groups.getLast().add(composition);
-      ranges.forEach(site -> endCounters.put(site.id(), site.to()));
-    }
-    return groups;
   }
 
   /** Adds the sites that {@code composition} starts to {@code header}, since a fork cannot. */
