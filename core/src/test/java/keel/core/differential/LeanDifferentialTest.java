@@ -48,6 +48,7 @@ class LeanDifferentialTest {
             "retained",
             "partly held composition",
             "bulk merge",
+            "combined compositions",
             "state merge",
             "checked delete",
             "invisible undone split",

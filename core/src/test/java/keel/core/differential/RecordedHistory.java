@@ -204,6 +204,9 @@ final class RecordedHistory {
     if (!groups.isEmpty()) {
       situations.add("bulk merge");
     }
+    if (middle > 0) {
+      situations.add("combined compositions");
+    }
     groups.forEach(replica.log::addAll);
     addExchange(
         "state;" + encodeGroups(replica, groups),
