@@ -35,6 +35,7 @@ the [docs](../README.md) describe the present product. Notes on single faults ar
 ## Heals, saves and memory
 
 - [Merging a composition one block at a time](block-merge.md)
+- [Merging waiting compositions in one pass](combined-merge.md)
 - [The bytes of a composition](composition-codec.md)
 - [Composed operations](composition.md)
 - [The cost of an open editor's conflict refresh](conflict-cache.md)

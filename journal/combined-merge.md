@@ -59,7 +59,15 @@ Three real peers with two pinned cores each (`keel-bench run heavy-shift --bulk-
 4.9 s for the usual mix at a load of about 50, with equal exports, and 7.2 s for keystrokes at a load of 98, whose exports were not compared.
 Peaks of resident memory were 620 to 840 MB over those whole runs, which include the fill, the checkpoint and the conflict index.
 
-@@LAPTOP@@
+**One laptop gained nothing measurable.** `keel-bench run laptop --peers 4 --verify-each-heal --bulk-rate 8000`, alternately, at a load of 65 to 115; all exports were equal:
+
+| Heal, s | 0.3.0 | Now |
+| --- | --- | --- |
+| Usual | 1.25, 0.55, 1.07 | 1.36, 1.18, 1.05 |
+| Keystrokes | 0.93, 0.83, 0.90 | 1.27, 1.10, 1.44 |
+
+An earlier run of the usual mix took 0.74 to 0.84 s. So a regression against 0.3.0 is not excluded. In that run's trace all parts had arrived after 60 ms,
+and the applying thread took the rest: the compositions of one laptop share few records.
 
 **All targets are missed.** The rest is flat. Of the CPU time of a warm merge, 43% decode the compositions (half of that in the range coder), 16% read and
 cancel the buffered steps, 30% apply them, and 5% collect garbage. The applying thread spends a third on encoding records, and a seventh on loading them.
@@ -95,6 +103,12 @@ The peak was 1.8 GB, mostly garbage that waits for a full collection.
 10 s is out of reach of compositions: their 101 MB need 16 s at 50 Mbit/s, and they change 1,300,000 records. A joiner's state is no smaller.
 Old sections have hundreds of placements, which their parts inherit, and decoding those for a parent or a key is still a fifth of the applying thread.
 The index of the placement in effect follows all entries of a record, so reading less needs another record format.
+
+## Overlapping compositions
+
+Among 1,000 overloaded peers, most stacks of the merging threads decoded or encoded hot paragraphs, for compositions of which the receiver held a part.
+Those cannot be combined, and a cache of 64 nodes lost the paragraphs between them. A fork with several groups now keeps the full cache.
+@@OVER@@ It was not run on 1,000 peers again. Each fork still starts with an empty cache.
 
 ## What gained nothing
 

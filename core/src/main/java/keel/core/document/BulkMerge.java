@@ -39,9 +39,12 @@ public final class BulkMerge {
    * group of compositions.
    */
   public void mergeBlocks(Consumer<CompositionMerge> runner) {
-    fork.nodes.minimizeCache();
+    List<List<EncodedComposition>> groups = CompositionGroups.divideCompositions(pending.get());
+    if (groups.size() == 1) { // Each further group returns to the hot nodes of the earlier ones.
+      fork.nodes.minimizeCache();
+    }
     fork.records.startScan();
-    for (List<EncodedComposition> group : CompositionGroups.divideCompositions(pending.get())) {
+    for (List<EncodedComposition> group : groups) {
       runner.accept(new CompositionMerge(fork, group));
     }
     fork.nodes.evictAllNodes();
