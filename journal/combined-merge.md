@@ -108,7 +108,8 @@ The index of the placement in effect follows all entries of a record, so reading
 
 Among 1,000 overloaded peers, most stacks of the merging threads decoded or encoded hot paragraphs, for compositions of which the receiver held a part.
 Those cannot be combined, and a cache of 64 nodes lost the paragraphs between them. A fork with several groups now keeps the full cache.
-@@OVER@@ It was not run on 1,000 peers again. Each fork still starts with an empty cache.
+With 40 overlapping compositions of the usual mix, that saved 8% of the allocation and no measurable time.
+It was measured neither on contended paragraphs nor on 1,000 peers. Each fork still starts with an empty cache.
 
 ## What gained nothing
 
