@@ -21,7 +21,7 @@ No stored index was added.
 - **`SubtreeEdits`** lists the subtree after 4,000 edits, and then rejects an edit by the ids that it names. Only a move still loads its node, to see where it came from.
 - **`TermFilter`** compares only the bytes around each anchor.
 - **`PastTree`** first reads the unread edits alone. A node needs its earlier history only if one of those names an entry that the reader has seen.
-- **A page of changes** first reads the history of twice as many sections as it shows, and not of 2,000 nodes.
+- **A page of changes** reads the history of 25 sections at a time, and not of 2,000 nodes.
 
 `ReviewPropertiesTest` compares the second and the fourth with the full computation.
 
@@ -38,6 +38,10 @@ Wall time on one manual, single runs at load averages of 50 to 120 on 32 cores. 
 
 With all changes, on another manual with 200,000 sites and a heap of 256 MB: a section's edits 2.0 s, the searches 4.0 and 8.7 s, the changes 6.8 to 9.1 s, and the revert 4.4 s.
 The revert took 3.3 s on the first manual before these changes, so the 34 s did not reproduce there. In that heap, saves waited up to 420 ms during a search or a listing of changes.
+
+After a replacement, its revert, a deleted and restored chapter and two date views, `keel changes` examines many sections without a net change. In 256 MB, two
+batches of up to 2,000 nodes ended the peer with a full heap, and a limit of 200 sections still gave no reply in 60 s. Batches of 25 sections take 24 s. About half of that heap
+was arrays of numbers, probably the site tables of the open states.
 
 ## Limits that remain
 

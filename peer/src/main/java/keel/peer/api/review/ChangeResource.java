@@ -41,6 +41,11 @@ final class ChangeResource {
   private static final int MAX_SECTION_COUNT = 100;
   private static final int MAX_NODE_COUNT = 2000;
 
+  /**
+   * The history of this many sections is read at once, and stays on the heap with their ancestors.
+   */
+  private static final int BATCH_SECTION_COUNT = 25;
+
   private static final Pattern CURSOR_FORMAT = Pattern.compile("(\\p{XDigit}+)\\.(\\d{1,9})");
 
   /**
@@ -233,15 +238,14 @@ final class ChangeResource {
       (sectionCount++ == 0 ? unread.sortNodes(section, order) : section)
           .nodes().stream().limit(MAX_NODE_COUNT).forEach(described::add);
     }
-    // Most pages need only the first few sections, and each node takes a read of its whole history.
-    int firstBatchSize = Math.min(sectionCount, 2 * query.limit);
-    ChangeHistory changes = readChanges(sections.subList(0, firstBatchSize), described, history);
     Locator locator = new Locator(presenter);
     json.writeArrayFieldStart("items");
+    ChangeHistory changes = null;
     int index = 0;
     for (int itemCount = 0; index < sectionCount && itemCount < query.limit; index++) {
-      if (index == firstBatchSize) {
-        changes = readChanges(sections.subList(index, sectionCount), described, history);
+      if (changes == null || index % BATCH_SECTION_COUNT == 0) {
+        int end = Math.min(sectionCount, index + BATCH_SECTION_COUNT);
+        changes = readChanges(sections.subList(index, end), described, history);
       }
       UnreadEdits.Section section = unread.sortNodes(sections.get(index), order);
       // Each half of a split also gives the changes of the other, which has its own authors.
