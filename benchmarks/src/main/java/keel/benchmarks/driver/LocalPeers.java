@@ -29,6 +29,7 @@ final class LocalPeers implements AutoCloseable {
   private final PeerAddresses addresses;
   private final boolean usesProxy;
   private final Map<Integer, PeerProcess> processes = new ConcurrentHashMap<>();
+  private int firstPinnedCore;
   private int coreCountPerPeer;
   private boolean closed;
 
@@ -48,8 +49,11 @@ final class LocalPeers implements AutoCloseable {
     this.usesProxy = usesProxy;
   }
 
-  /** Pins each peer that starts from now on to its own {@code coreCount} cores, from core 0 up. */
-  synchronized void pinPeers(int coreCount) {
+  /**
+   * Pins each peer that starts later to its own {@code coreCount} cores, from {@code firstCore} up.
+   */
+  synchronized void pinPeers(int firstCore, int coreCount) {
+    firstPinnedCore = firstCore;
     coreCountPerPeer = coreCount;
   }
 
@@ -104,7 +108,7 @@ final class LocalPeers implements AutoCloseable {
   }
 
   private Launcher getPeerLauncher(int peer) {
-    int firstCore = peer * coreCountPerPeer;
+    int firstCore = firstPinnedCore + peer * coreCountPerPeer;
     return coreCountPerPeer == 0
         ? peerLauncher
         : peerLauncher.withPrefix(

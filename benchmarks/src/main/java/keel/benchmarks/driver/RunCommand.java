@@ -80,9 +80,11 @@ final class RunCommand implements Callable<Integer> {
 
   @Option(
       names = "--cores-per-peer",
-      description =
-          "Pins each local peer to this many cores of its own, from core 0 up; 0 is none.")
+      description = "Pins each local peer to this many cores of its own; 0 is none.")
   int coreCountPerPeer;
+
+  @Option(names = "--first-core", description = "The lowest core index for --cores-per-peer.")
+  int firstCore;
 
   @Option(names = "--data", description = "Keeps the peers' data and logs in this new directory.")
   @Nullable Path dataDirectory;
@@ -198,6 +200,7 @@ final class RunCommand implements Callable<Integer> {
   private void validateOptions() {
     boolean remote = !endpointFiles.isEmpty();
     require(peerCount >= 2, "at least 2 peers are required, not " + peerCount);
+    require(firstCore >= 0, "--first-core=" + firstCore + " is negative");
     require(nodeCount >= 1000, "--nodes=" + nodeCount + " is less than 1000");
     require(options.repeatCount > 0, "--heals=" + options.repeatCount + " is not positive");
     require(
@@ -269,7 +272,7 @@ final class RunCommand implements Callable<Integer> {
             new LocalPeers(
                 Launcher.ofScript(keelScript), peerJavaOptions, directory, addresses, usesProxy)) {
       Runtime.getRuntime().addShutdownHook(new Thread(peers::close));
-      peers.pinPeers(coreCountPerPeer);
+      peers.pinPeers(firstCore, coreCountPerPeer);
       if (kernel != null && networkProfile != NetworkProfile.LAN) {
         kernel.useLaptopTcp();
       }
