@@ -314,12 +314,16 @@ export class SectionPage implements Page {
 
   /** Returns the end of the same cell, or else of the nearest earlier field that still exists. */
   private findFallbackCaret() {
-    const { index, selection } = this.editor;
+    const { index, selection, view } = this.editor;
     const { nodes } = this.session.model;
     const cells = nodes.get(this.lastCell?.row ?? "")?.cells;
     const entry = cells?.find((cell) => cell.columnIndex === this.lastCell!.columnIndex)
       ?.entries[0];
-    const earlier = index.fields.slice(0, Math.max(1, index.indexOf(selection!.head)));
+    // An undo can restore a caret in a paragraph that a colleague has deleted, which has no field.
+    const fieldIndex = index.indexOf(selection!.head);
+    const shownCaret = index.toPosition(view.state.selection.head);
+    const end = fieldIndex < 0 && shownCaret ? index.indexOf(shownCaret) + 1 : fieldIndex;
+    const earlier = index.fields.slice(0, Math.max(1, end));
     const field = [...earlier, { node: entry ?? "", field: "text" as const }].findLast(
       ({ node }) => nodes.has(node) && nodes.get(node)!.state !== "deleted",
     );

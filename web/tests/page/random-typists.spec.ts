@@ -9,6 +9,7 @@ import { expect, test, waitForConvergence } from "../support/fixtures";
 import type { TestPeer } from "../support/peer";
 import { listSeeds, Random } from "../support/random";
 import { SlowLink } from "../support/slow-link";
+import { sortBySiteId } from "./site-order";
 import { createManual, createParagraph, placeCaret, readTexts } from "./support";
 import { Typist } from "./typist";
 
@@ -16,17 +17,25 @@ const KEY_INTERVAL_MILLIS = 200;
 const MIN_INPUT_COUNT = 60;
 /** With KEEL_REAL_TIME=1 no step waits for its effects, so a seed does not determine the run. */
 const IS_REAL_TIME = process.env.KEEL_REAL_TIME === "1";
+/** The seed selects the typist with the lower site id. KEEL_SWAP_SITES=1 selects the other one. */
+const SWAPS_SITES = process.env.KEEL_SWAP_SITES === "1";
 
 async function listParagraphs(peer: TestPeer, section: string) {
   return (await peer.exportNodes()).filter(({ parent }) => parent === section);
 }
 
 /** Ignores empty paragraphs, as a deleted one stays on the page while it holds the caret. */
-async function waitUntilPageEqualsPeer(page: Page, peer: TestPeer, section: string) {
+async function waitUntilPageEqualsPeer(
+  page: Page,
+  peer: TestPeer,
+  section: string,
+  trace: readonly string[],
+) {
   await expect(async () => {
     expect(await page.getByTestId("save-state").getAttribute("data-state")).toBe("saved");
     const expected = (await listParagraphs(peer, section)).map(({ text }) => text);
-    expect((await readTexts(page)).filter(Boolean)).toEqual(expected.filter(Boolean));
+    const texts = await readTexts(page);
+    expect(texts.filter(Boolean), trace.join("\n")).toEqual(expected.filter(Boolean));
   }).toPass({ intervals: [40], timeout: 30_000 });
 }
 
@@ -51,7 +60,10 @@ for (const { seed, usesUndo } of cases) {
   const subject = usesUndo ? "two typists who undo" : "two typists";
   test(`${subject} keep each word whole, seed ${seed}`, async ({ startPeers, openEditor }) => {
     const links = [new SlowLink(), new SlowLink()];
-    const peers = await startPeers(createManual(createParagraph("Start.")), 2, links);
+    const peers = await sortBySiteId(
+      await startPeers(createManual(createParagraph("Start.")), 2, links),
+    );
+    if ((seed % 2 === 1) !== SWAPS_SITES) peers.reverse();
     const section = await peers[0].findNodeId("Pumps");
     const node = await peers[0].findNodeId("Start.");
     const trace: string[] = [];
@@ -74,7 +86,9 @@ for (const { seed, usesUndo } of cases) {
     );
     const waitForPages = () =>
       Promise.all(
-        typists.map(({ page }, index) => waitUntilPageEqualsPeer(page, peers[index]!, section)),
+        typists.map(({ page }, index) =>
+          waitUntilPageEqualsPeer(page, peers[index]!, section, trace),
+        ),
       );
     const startMillis = Date.now();
     const sendInputs = async (step: number) => {

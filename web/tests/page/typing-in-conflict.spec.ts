@@ -183,6 +183,7 @@ test("the undo of a hidden line's Enter returns the caret behind that line", asy
     await colleague.typeText("8");
     await typist.typeText("\n");
     await colleague.typeText(" \n");
+    await typist.page.clock.setFixedTime((await typist.page.evaluate(() => Date.now())) + 11_000);
 
     await typist.undoStep();
     await typist.typeText("x ");
@@ -190,4 +191,95 @@ test("the undo of a hidden line's Enter returns the caret behind that line", asy
 
   const words = (await ann.readSectionText()).split(/\s+/);
   expect(words.toSorted().join(" ")).toBe("48 48 50 60 M8 M8 bar bar x x");
+});
+
+test("a first key keeps a prepended word after the user's own keys elsewhere", async ({
+  openRemoteTypists,
+}) => {
+  const [ann, bo] = await openRemoteTypists("open valve 2");
+  await bo.selectText("|open valve 2");
+  await bo.typeText("slowly ");
+  await ann.selectText("slowly open valve 2|");
+  await ann.typeText(" now");
+
+  await ann.selectText("|slowly open valve 2 now");
+  await ann.typeText("Then ");
+
+  await expectTexts(ann.page, ["Then slowly open valve 2 now"]);
+  expect(await ann.listSides()).toEqual([]);
+});
+
+test("a first key keeps a prepended word after an undone Enter that the page never showed", async ({
+  openRemoteTypists,
+  pressConcurrentKeys,
+}) => {
+  const [ann, bo] = await openRemoteTypists("open valve 2");
+  await bo.selectText("|open valve 2");
+  await bo.typeText("slowly ");
+  await pressConcurrentKeys([bo, "Enter"], [bo, "Control+z"]);
+  await bo.typeText("re");
+
+  await ann.selectText("|slowly reopen valve 2");
+  await ann.typeText("Then ");
+
+  await expectTexts(ann.page, ["Then slowly reopen valve 2"]);
+  expect(await ann.listSides()).toEqual([]);
+});
+
+test("the undo of an Enter in a deleted paragraph does not move the caret to the title", async ({
+  openRemoteTypists,
+  pressConcurrentKeys,
+}) => {
+  const [ann, bo] = await openRemoteTypists("Use");
+  await ann.selectText("Use|");
+  await ann.typeText("\n");
+  await bo.page.locator(".ProseMirror [data-text]").last().click();
+  await pressConcurrentKeys([bo, "Enter"], [ann, "Control+z"]);
+  await expectTexts(bo.page, ["Use", ""]);
+
+  await bo.undoStep();
+  await bo.typeText(" M8");
+
+  expect(await bo.readSectionText()).toBe("Use M8");
+});
+
+test("the undo of a moved line's Enter is refused while a colleague may be typing there", async ({
+  openRemoteTypists,
+  pressConcurrentKeys,
+}) => {
+  const [ann, bo] = await openRemoteTypists("50 bar");
+  for (const typist of [ann, bo]) await typist.selectText("|50 bar");
+  await pressConcurrentKeys([ann, "M"], [bo, "4"]);
+  await ann.typeText("8 ");
+  await bo.typeText("8");
+  await ann.typeText("\n");
+
+  await pressConcurrentKeys([bo, "0"], [ann, "Control+z"]);
+  await pressConcurrentKeys([bo, " "], [ann, "x"]);
+  await ann.typeText(" ");
+
+  const [line, rest] = (await ann.readSectionText()).split("\n");
+  expect(line).toBe("M8 ");
+  expect(rest!.split(" ").toSorted()).toEqual(["480", "50", "bar", "x"]);
+  expect(await ann.listSides()).toEqual([]);
+  await expect(ann.page.getByText("That line break stays for now")).toBeVisible();
+});
+
+test("Enter does not double a line before which a colleague is typing", async ({
+  openRemoteTypists,
+  pressConcurrentKeys,
+}) => {
+  const [ann, bo] = await openRemoteTypists("50 bar");
+  await bo.selectText("|50 bar");
+  await bo.typeText("125 ");
+  await ann.page.clock.setFixedTime(Date.now() + 2000);
+  await ann.selectText("|125 50 bar");
+  await ann.typeText(" ");
+  await ann.selectText("| 125 50 bar");
+
+  await pressConcurrentKeys([ann, "M"], [bo, "Enter"]);
+  await ann.typeText("8");
+
+  expect(await ann.readSectionText()).toBe("M8 125 \n50 bar");
+  expect(await ann.listSides()).toEqual([]);
 });

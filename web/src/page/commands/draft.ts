@@ -77,6 +77,8 @@ export class Draft {
   /** Set by a command that changed nothing, because the next row is outside the window. */
   needsLaterRows = false;
   keepsScrollPosition = false;
+  /** Set by an Enter that has moved a contested line instead of splitting it off. */
+  hasMovedLine = false;
   /** The value that the previous input changed; afterwards, the one that this input changed. */
   editedValue: EditedValue | undefined;
   /** The run of typing that a splice which ends at `runEnd` continues. */
@@ -270,6 +272,7 @@ export class Draft {
    * continues its cursor, unless a split has separated that tail from its head.
    */
   removeLeadingLine(line: LeadingLine, node: PageNode): void {
+    this.hasMovedLine = true;
     const hasHead = line.head.text !== "";
     const removal = {
       ...describeLineVersion(line, hasHead ? this.getNode(line.node) : node, 0),

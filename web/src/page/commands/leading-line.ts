@@ -105,9 +105,10 @@ export function findContestedContent(
     !other &&
     hasSameCharacters(shownRuns, hasConflict ? sliceRuns(runs, 0, shownLength) : savedRuns);
   // The removal cannot end an older conflict, and would conflict with colleagues' later keys.
+  // A colleague who types before the shown line may have seen it, so their version would keep it.
   const isContested =
     sideCount > line.initialSideCount ||
-    ((hasConflict || hasLiveTypist) && !isAloneAtStart(line, node));
+    ((hasConflict || hasLiveTypist) && shown.from === 0 && !isAloneAtStart(line, node));
   // After a join, the line belongs behind the text that precedes it.
   if (node.joined?.includes(line.node) || line.head.text !== "") return undefined;
   if (text === "" || !isUnchanged || !isContested) return undefined;

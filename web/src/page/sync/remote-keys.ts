@@ -6,12 +6,20 @@ import { findRanges, sliceRuns, subtractRuns, type Run } from "../model/runs";
 /** The peer's merge treats authors as live typists for the same time. */
 export const MAX_LIVE_MILLIS = 10_000;
 
+interface Arrival {
+  runs: Run[];
+  timeMillis: number;
+  /** The nodes that the read changed, as they were before it. */
+  previousNodes: PageNode[];
+  precedesBreak?: boolean;
+}
+
 export class RemoteKeys {
   /** The characters that arrived with the latest read. */
   private latestRuns: Run[] = [];
   /** The changed nodes in which a conflict may have hidden some of `latestRuns` before that read. */
   private disputedIds = new Set<NodeId>();
-  private arrivals: { runs: Run[]; timeMillis: number; precedesBreak?: boolean }[] = [];
+  private arrivals: Arrival[] = [];
 
   /** Records the characters that `current` has and `previous` lacks, except those of `ownSource`. */
   recordRead(previous: PageModel, current: PageModel, ownSource: string | undefined): void {
@@ -24,23 +32,27 @@ export class RemoteKeys {
       const holder = previous.nodes.get(parent ?? "");
       return previous.nodes.has(id) || (holder && !holder.window && !holder.isCollapsed);
     };
+    const previousNodes = listChangedNodes(previous, current);
     const runs = subtractRuns(
       listChangedNodes(current, previous)
         .filter(wasInView)
         .flatMap(({ id, runs }) => runs.filter(({ source }) => ![id, ownSource].includes(source))),
-      listChangedNodes(previous, current).flatMap((node) => node.runs),
+      previousNodes.flatMap((node) => node.runs),
     );
     this.latestRuns = runs;
     this.disputedIds = new Set(
-      listChangedNodes(previous, current)
+      previousNodes
         .filter((node) => hasTextConflict(node, 0, node.text.length))
         .map(({ id }) => id),
     );
     this.arrivals = this.listArrivals();
-    if (runs.length > 0) this.arrivals.push({ runs, timeMillis: Date.now() });
-    if (previous.nodes.size !== current.nodes.size) {
-      for (const arrival of this.arrivals) arrival.precedesBreak = true;
-    }
+    if (runs.length > 0) this.arrivals.push({ runs, timeMillis: Date.now(), previousNodes });
+    if (previous.nodes.size !== current.nodes.size) this.recordBreak();
+  }
+
+  /** Records that a split or join may have followed the recorded characters. */
+  recordBreak(): void {
+    for (const arrival of this.arrivals) arrival.precedesBreak = true;
   }
 
   /** Returns how many of the characters of `node` from `from` to `to` have just arrived. */
@@ -57,6 +69,7 @@ export class RemoteKeys {
   countPrepended(node: PageNode, maxAgeMillis: number): number {
     let count = 0;
     let timeMillis = -Infinity;
+    let original: PageNode | undefined;
     for (const arrival of this.listArrivals()) {
       const ranges = findRanges(node.runs, arrival.runs);
       const range = ranges.find(({ from, to }) => from === 0 || (from <= count && count < to));
@@ -64,9 +77,14 @@ export class RemoteKeys {
       if (range && arrival.precedesBreak) return 0;
       // Nor has it one with their author's later keys elsewhere in the text.
       if (!range && ranges.length > 0) count = 0;
+      if (range?.from === 0) original = arrival.previousNodes.find(({ id }) => id === node.id);
       if (range) [count, timeMillis] = [range.to, arrival.timeMillis];
     }
-    return count < node.text.length && Date.now() - timeMillis <= maxAgeMillis ? count : 0;
+    // Nor has it one with the user's own later keys.
+    const isOriginal = subtractRuns(sliceRuns(node.runs, count), original?.runs ?? []).length === 0;
+    return isOriginal && count < node.text.length && Date.now() - timeMillis <= maxAgeMillis
+      ? count
+      : 0;
   }
 
   /** Returns whether a character of `node` arrived at most `maxAgeMillis` ago. */

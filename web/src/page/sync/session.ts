@@ -186,6 +186,10 @@ export class PageSession {
 
   /** Events only say that a read is due; the page never replays them. */
   handleEdit(event: EditEvent): void {
+    // No page shows a split that was undone between two reads.
+    if (event.changes.some(({ op }) => op === "insert") && this.affectsPage(event)) {
+      this.remoteKeys.recordBreak();
+    }
     if (this.bufferedEvents) {
       this.bufferedEvents.push(event);
     } else if (!this.isOpen || event.sequence <= this.sequence) {

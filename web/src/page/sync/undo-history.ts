@@ -7,6 +7,7 @@ import { createTextAnchor, resolveAnchor } from "../model/anchors";
 import type { AnchoredSelection, NodeRange } from "../model/anchors";
 import { hasTextConflict } from "../model/page-model";
 import { applyAliases, createLocalId, type Aliases, type Intent } from "./intents";
+import { MAX_LIVE_MILLIS } from "./remote-keys";
 import type { PageSession } from "./session";
 import { extendTypedText, findTypedRange, isLiveInsertion, type TypedText } from "./typed-text";
 
@@ -18,6 +19,8 @@ interface Step {
   withdrawn?: Intent[];
   /** What the saved intents of the user's action have typed; null if they did more than type. */
   typed?: TypedText | null;
+  /** The time at which the step moved a line away from a colleague's unfinished one. */
+  contestedMillis?: number;
 }
 
 interface SelectionChange {
@@ -49,6 +52,17 @@ export class UndoHistory {
 
   hasStep(direction: "undo" | "redo"): boolean {
     return this.stacks[direction].length > 0;
+  }
+
+  /** Records that the last step has moved a contested line. See leading-line.ts. */
+  markLastStepContested(): void {
+    this.stacks.undo.at(-1)!.contestedMillis = Date.now();
+  }
+
+  /** Whether an undo would return a moved line into a word that a colleague may still be typing. */
+  get isUndoContested(): boolean {
+    const timeMillis = this.stacks.undo.at(-1)?.contestedMillis;
+    return timeMillis !== undefined && Date.now() - timeMillis <= MAX_LIVE_MILLIS;
   }
 
   /** Reverts the last step of a stack, and returns the selection to show afterwards. */

@@ -57,6 +57,8 @@ export interface EditorListener {
 /** Keystrokes that follow each other within this time are one step of the undo history. */
 const TYPING_STEP_MILLIS = 1000;
 const CARET_KEY_PATTERN = /^(Home|End|Arrow\w+|Page\w+)$/;
+const CONTESTED_UNDO_MESSAGE =
+  "That line break stays for now, because someone else is typing there. Undo it in ten seconds.";
 const CELL_SELECTION_CLASS = "page-selects-cells";
 
 export class Editor {
@@ -345,6 +347,10 @@ export class Editor {
     if (this.composition) return true;
     // An undo does not depend on the shown text, so it waits only behind other input.
     if (this.deferredInput.deferIfBehindInput(() => this.revertStep(direction))) return true;
+    if (direction === "undo" && this.history.isUndoContested) {
+      this.listener.onRefusal(CONTESTED_UNDO_MESSAGE);
+      return true;
+    }
     this.typing = this.chosenFormats = null;
     this.deletionPrompt.discardInput();
     const previous = this.selection;
@@ -582,6 +588,7 @@ export class Editor {
       if (this.caretRun) this.caretRun.run = draft.findContinuedRun() ?? this.caretRun.run;
     }
     this.editedValue = draft.editedValue;
+    if (draft.hasMovedLine) this.history.markLastStepContested();
     if (draft.hasChanges) {
       this.changeCount++;
       void this.session.commitIntents();
