@@ -283,3 +283,20 @@ test("Enter does not double a line before which a colleague is typing", async ({
   expect(await ann.readSectionText()).toBe("M8 125 \n50 bar");
   expect(await ann.listSides()).toEqual([]);
 });
+
+test("Enter after a hidden word does not divide a colleague's number", async ({
+  openRemoteTypists,
+}) => {
+  const [ann, bo] = await openRemoteTypists("Mo bolt 8");
+  await bo.selectText("|Mo bolt 8");
+  await bo.typeText("M12500 ");
+  await ann.selectText("|M12500 Mo bolt 8");
+  await ann.typeText("Use");
+  await expectTexts(ann.page, ["M12500 Mo bolt 8"]);
+
+  await ann.typeText(" \n");
+
+  const words = (await ann.readSectionText()).split(/\s+/);
+  expect(words.toSorted()).toEqual(["8", "M12500", "Mo", "Use", "bolt"]);
+  expect(await ann.listSides()).toEqual([]);
+});

@@ -439,6 +439,19 @@ export class Draft {
     this.addChange(splice);
   }
 
+  /**
+   * Moves the caret behind the latest splice's text, and returns the distance. The page shows a key
+   * of a hidden word beside its author's own neighbours, which need not be those of the caret.
+   */
+  moveCaretBehindInsertion(): number {
+    const { inserted, runEnd, from } = this;
+    if (!inserted || !runEnd || !isAtPosition(from, runEnd.node, runEnd.offset)) return 0;
+    const [range] = findRanges(this.node.runs, [inserted]);
+    if (!range) return 0;
+    this.setCaret((this.runEnd = createTextPosition(from.node, range.to)));
+    return range.to - from.offset;
+  }
+
   /** Returns the run of typing that the next key at the caret continues, if any. */
   findContinuedRun(): TypingRun | undefined {
     const { run, runEnd: end } = this;

@@ -506,7 +506,8 @@ export class Editor {
     insertText(draft, text);
     if (this.composition) this.composition.end = draft.from;
     if (!this.composition && !draft.refusal && !draft.unconfirmedDeletion) {
-      setFormats(draft, { ...draft.from, from: offset, to: draft.from.offset }, formats);
+      const from = offset + draft.moveCaretBehindInsertion();
+      setFormats(draft, { ...draft.from, from, to: draft.from.offset }, formats);
       if (text !== "") this.chosenFormats = null;
     }
     this.finishDraft(draft, base);
