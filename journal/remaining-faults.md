@@ -13,7 +13,7 @@ replayed 14 checker seeds; the other verdicts rest on the tests' source and the 
 
 | Fault | Why it may not stay | Smallest remedy |
 | --- | --- | --- |
-| Two typists who undo in one paragraph: 4 of 210 new seeds had a fused or doubled word outside a conflict | [Each cause that was found is fixed](two-typists.md#fresh-undo-seeds), but no series of new seeds was free of them. | New seeds until a series has none. |
+| Two typists in one paragraph: about 2% of new seeds had a fused, divided or doubled word outside a conflict | [Seed 539 is open](two-typists.md#a-fixed-order-of-the-site-ids). The last series had 0 in 40 seeds with undo and 1 in 40 without. Seed 422 is untraced. | Treat a word that arrives behind a caret at the text's end as a junction, also after an erasure; then several hundred new seeds. |
 
 `structure` 300044182, in which a restored part passed an insert, [now lists a `changed_order`](intention-runs-tree.md#the-two-silent-seeds).
 [`hot_paragraph`](intention-runs-sides.md) has five doubled tokens in 100,000 histories. Each is a listed side that someone then chooses.
@@ -27,7 +27,7 @@ The Lean replay [checks resumed joins again](replaced-tests.md#two-checks-restor
 | `SourceScopeTest`: an earlier import prints a whole file | Nothing is lost or hidden, and a note names the other topics. The authors' intent is gone, and the fix that was built removed reviewed content. |
 | A side lacks an edge word, or has a partly erased one (`SideRangeSeedsTest`) | Reported. In 200022495 and 200039489, another side has the missing word. A reviewer must combine the sides, as choosing that one drops it. |
 | A side in a joined paragraph keeps `[…]` (`prunedSideInAJoinedParagraphIsReadFromTheHistory`) | Redesign failed: [the replay](archived-sides.md) gave wrong text after a join. It takes about 70 missed deletions. |
-| Two typists' fused, divided or unfinished words (`known-typing-faults.spec.ts`; undo seeds 106 and 138) | Reported: 18 of 210 new seeds. The sides have the characters, but a divided word must be typed again. Only those three tests check that. |
+| Two typists' fused, divided or unfinished words (`known-typing-faults.spec.ts`; undo seeds 106 and 138) | Reported: 2 of 40 new seeds with undo, and 0 of 40 without. The sides have the characters, but a divided word must be typed again. Only those three tests check that. |
 | A doubled word across competing splits or in a hot paragraph; a doubled mark with three typists | Reported |
 | `splitInsideAGrowingWordLeavesItWhole`; a blank range after two authors' pruning | Reported: a side is whole. |
 | `revertOfAStaleSpliceShowsTheSideThatItHid` | Reported: the conflict stays listed. |

@@ -121,6 +121,41 @@ In seed 83, a typist appends words before a colleague's. Most were not traced. I
 Two options were not built. Skipping every undo in a contested paragraph would not have helped the silent cases: the peer's result was right, and the caret was wrong.
 A skipped undo that stores no merge would fix seed 72, but the test for a dispute reads the stored sides.
 
+## A fixed order of the site ids
+
+The test now sorts its peers by site id, and the seed's parity selects the typist with the lower one. Every default seed, and each expected failure, gave the same result in both orders.
+
+The search for one common cause found two recurring ones: a caret offset that is computed in another text than the one that takes the key, and
+a request that describes a text which is no version on the peer. One rule did not cover both. A listed conflict also hid silent faults, because a side holds the whole sentence.
+
+| Seed | Symptom | Cause | Fix |
+| --- | --- | --- | --- |
+| 472 without undo, 264 | "A16" and "M", with no conflict | The page previews a hidden word's key beside its own neighbours, but the caret advanced from where it was. Each key moved it further into the colleague's word, which Enter then split. | The caret is set behind the previewed key (`moveCaretBehindInsertion`). |
+| 251 | A word went into the section's title. | An undo restored a caret in a paragraph that the colleague had deleted. It had no field, so the fallback was the first field. | The fallback starts at the shown caret. |
+| 279, 264 | A prepended word was hidden. | A first key omitted it, although own keys or an unseen, undone split had followed it. | The remaining text must be older than the word, and an event with an insert ends the omission. |
+| 441, 443 | A line showed twice, in a listed conflict. | Enter moved a line before which the colleague was typing, so their version kept it. | Enter splits there. |
+| 401, 412; earlier 121, 166, 322 | Fused or doubled words | The undo of a moved line returns it into the colleague's unfinished word. | That undo is refused with a notice for 10 s, and stays on the stack. |
+
+Each fix has a test in `typing-in-conflict.spec.ts`, whose steps failed without it. That of the last row checks only the refusal: its reduced case kept the words whole before, too.
+Of the seeds in the table, only 472 and 264 were run again, and passed.
+
+| Seeds | Fixes | With undo: listed, silent | Without undo: listed, silent |
+| --- | --- | --- | --- |
+| 400 to 459 | None | 10 and 0 of 60, and seed 422 | Not run |
+| 460 to 485, interrupted | All but the first row | 1 and 0 of 24 | 1 and 1 of 26 |
+| 500 to 539 | All | 2 and 0 of 40 | 0 and 1 of 40 |
+
+In seed 422, a page showed the paragraph "ABdN " for 30 s, and its peer's export lacked it. It may have been a deleted paragraph that held the caret. One repeat passed, and the failure had no trace, which the test now prints.
+Seed 539 without undo is the silent failure of the last series, and is open (4 of 4 repeats, in both orders). End sets the caret behind the colleague's typing error, the only character.
+Its erasure leaves the caret at offset 0, and the colleague's word arrives behind it. No junction is recorded, so the appended words precede that word, and the last is fused with it.
+One silent failure in 80 runs does not show that the rate has fallen.
+
+- **Comparing identities in `isAloneAtStart`** was built and dropped. A colleague's line that starts with the text's first character defeats its comparison (seeds 413 and 444), but a reduced case showed no difference.
+- **Detecting the undone split by `joined`** failed, because the page does not list an undone part there.
+- **Refusing every undo beside a live typist** was not built. The user's next word would extend the one that stayed, and most such undos are right.
+
+Among the listed failures that remain, an undo or an erasure crosses the colleague's keys (417, 418, 435), or a first key joins an unfinished word that its author then moves or erases (462, 479).
+
 ## Open
 
 In the other two real-time failures, both users typed in one word, and one pressed Enter. A split stores the merge, so a word stayed unfinished or fused,
