@@ -33,3 +33,51 @@ A peer that has met a narrow link presumes each new one narrow until it is measu
 | Unreachable members are cheap to probe. | Laptops behind NAT are never measured, and their probes cost 13 KB a minute. | A zone that is connected is not probed: 2.8 KB a minute in all. |
 | A member of one's own zone is near, whatever its connect took. | A laptop with one lucky round trip dialed all 29 members every 5 s. | The measurement counts for 30 s. |
 | A route with fewer far hops should be taken at once. | The new parent requested the history that the old one was still spreading: 1.8 copies. | It waits 10 s after a transfer. |
+| Three far links are redundant. | In a small site all three ended at one peer. When its disk filled, the sites stayed apart until space was freed; an independent check on real peers found it. | A standby looks for a far end other than the gateway's parent, and a link to a peer that cannot merge does not count. |
+
+## What limits one TCP connection
+
+With loss rate *p*, a loss-based sender reaches about 1.22 × MSS / (RTT × √*p*). On the ship (700 ms, 2%) that is 18 KB/s of the 125 KB/s downlink,
+and at 200 ms with 0.1% it is 280 KB/s of 6.2 MB/s. Each loss also holds back all later bytes for a round trip or more, which a window that is sized by delay mistakes for a queue.
+
+So a long transfer uses 8 further connections. QUIC was not built or measured: one QUIC connection has one congestion window too, so its streams would
+remove only the blocking, and it needs native libraries and a second port. BBR would help, but Java cannot select it, and Windows laptops would lack it.
+
+Real peers, 4 + 4, on the ship's link; 10,000 edits on board and 30,000 ashore, which are 115 and 360 KB of state. One run each, with 10,000 or 20,000 nodes, on a loaded machine.
+
+| Variant | State | With history | Edits to the ship during the history, p50 |
+| --- | --- | --- | --- |
+| One connection (`-Dkeel.replication.subflows=0`) | 30.0 s | 223 s | |
+| Subflows after 48 KB; window sized by the heartbeats' delay | 21.1, 20.9 s | 57, 60 s | 5.9 s |
+| Subflows with the request | 20.5 s | 67 s | |
+| Window of 5 round trips by the credit's delay; TCP controls the queue | 14.2 s | 44 s | 4.4 s |
+| Window by the delivered rate; the stream tolerates 6 round trips (chosen) | 15.0 s | 50 s | 0.4 s |
+
+- Opening the subflows earlier gained nothing by itself. The heartbeats shared the full uplink, so the window of the downlink never grew.
+- The credit's delay lags by a round trip, so that window overshot fourfold, and a reset sent megabytes again. The delivered rate does not.
+- The stream's limits of 400 ms and 2 s were below one congested round trip. Live edits then went as downloads, behind the history.
+
+The remaining limit is the uplink. It carried 330 KB in those 15 s, which need 10.3 s, but only 115 KB were state. The rest were handshakes, acknowledgements of the other direction,
+retransmissions and live edits. Subflows open about 4 s after the link. So the target, 1.5 times the time of the state's own bytes, is missed.
+
+## Results
+
+Real peers on one loaded machine, one run each, except where noted:
+
+| | Result |
+| --- | --- |
+| Two sites, 5 + 5, 200 edits a second | 1.5 copies live (0.3.0, 10 + 10: 8.0); 18,000 edits heal in 1.2 s, 1.02 copies each way with history; failover 1.4 s |
+| Five sites, 12 peers | 1.3 copies live; 80,000 edits heal in 4.0 s, history in 9.9 s; failover 1.5 s. At 2,000 edits a second on that machine, visibility p99 was 10 s. |
+| Ship, 20 edits a second | 1.3 copies; its edit is ashore in 1.8 s (p99), and in up to 9 s during a heal |
+| 500 + 500 on separate machines | 1.03 copies live. The heal of 60,000 edits took 12 to 19 s, 6 s for the median peer, with the link at 7% of its rate; see [the measurement](sites-measurement.md). |
+
+In virtual time (`SitesBenchmark`, `SitesTest`, `HealBenchmark`):
+
+| | Result |
+| --- | --- |
+| Idle ship of 8 behind NAT | 2.8 KB a minute, or 4 MB a day, without TCP's acknowledgements |
+| Slowest edit after the loss of a gateway; of its parent | 1.3 and 1.4 to 2.1 s at 80 ms; 2.2 and 4.4 s at 700 ms |
+| 45 laptops return to shared Wi-Fi, 4 seeds | 2.20 to 2.30 s; before, 2.14 to 2.24 s |
+
+Narrow links were tested only in simulation. A link's rate is measured once, so one that narrows later is noticed only on its next connection.
+Under overload, standbys take over from gateways that are merely late; that happened in the run with 1,000 peers, and each standby does it at most every 30 s.
