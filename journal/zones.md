@@ -69,6 +69,7 @@ Real peers on one loaded machine, one run each, except where noted:
 | Two sites, 5 + 5, 200 edits a second | 1.5 copies live (0.3.0, 10 + 10: 8.0); 18,000 edits heal in 1.2 s, 1.02 copies each way with history; failover 1.4 s |
 | Five sites, 12 peers | 1.3 copies live; 80,000 edits heal in 4.0 s, history in 9.9 s; failover 1.5 s. At 2,000 edits a second on that machine, visibility p99 was 10 s. |
 | Ship, 20 edits a second | 1.3 copies; its edit is ashore in 1.8 s (p99), and in up to 9 s during a heal |
+| Idle ship, 6 + 6, three periods of 70 s | 1.17 KB/s right after the joins; 0.10 KB/s, or 9 MB a day; then 1.85 KB/s. The cause of the last was not found, so the target of 20 MB a day is not shown with loss. |
 | 500 + 500 on separate machines | 1.03 copies live. The heal of 60,000 edits took 12 to 19 s, 6 s for the median peer, with the link at 7% of its rate; see [the measurement](sites-measurement.md). |
 
 In virtual time (`SitesBenchmark`, `SitesTest`, `HealBenchmark`):
@@ -78,6 +79,7 @@ In virtual time (`SitesBenchmark`, `SitesTest`, `HealBenchmark`):
 | Idle ship of 8 behind NAT | 2.8 KB a minute, or 4 MB a day, without TCP's acknowledgements |
 | Slowest edit after the loss of a gateway; of its parent | 1.3 and 1.4 to 2.1 s at 80 ms; 2.2 and 4.4 s at 700 ms |
 | 45 laptops return to shared Wi-Fi, 4 seeds | 2.20 to 2.30 s; before, 2.14 to 2.24 s |
+| 18 laptops return as a crew, 4 seeds | 1.38 to 1.47 s; before, 1.45 to 1.61 s |
 
 Narrow links were tested only in simulation. A link's rate is measured once, so one that narrows later is noticed only on its next connection.
 Under overload, standbys take over from gateways that are merely late; that happened in the run with 1,000 peers, and each standby does it at most every 30 s.
