@@ -18,7 +18,7 @@ const HISTORY_PAGE_SIZE = 500;
 /** One author's text edits that are closer together than this are shown as one version. */
 const TYPING_PAUSE_MILLIS = 60_000;
 
-const DEEDS = new Map([
+const CHANGE_LABELS = new Map([
   ["created", "created it"],
   ["label", "renamed it"],
   ["text", "changed the text"],
@@ -64,9 +64,11 @@ function isExtension(text: string, longer: string): boolean {
 }
 
 function describeChanges({ changes, textSource }: HistoryItem): string {
-  if (textSource) return DEEDS.get(textSource)!;
+  if (textSource) return CHANGE_LABELS.get(textSource)!;
   const shown = changes.includes("created") ? ["created"] : changes;
-  return new Intl.ListFormat("en-GB").format(shown.map((change) => DEEDS.get(change) ?? change));
+  return new Intl.ListFormat("en-GB").format(
+    shown.map((change) => CHANGE_LABELS.get(change) ?? change),
+  );
 }
 
 function Timeline({ workspace, node }: { workspace: Workspace; node: NodeId }) {

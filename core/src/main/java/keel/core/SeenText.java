@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 public record SeenText(String characters, List<SeenRun> runs) {
   /**
    * The identities of consecutive characters, as in {@link
-   * keel.core.document.TextComposition.CharacterRun}.
+   * keel.core.document.TextProvenance.CharacterRun}.
    *
    * @param family the node that was created with the characters; null if {@code site} typed them
    */

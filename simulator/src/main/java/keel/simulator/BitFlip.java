@@ -5,7 +5,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
-import keel.storage.checkpoint.TableSpares;
+import keel.storage.checkpoint.TableMirrors;
 import keel.storage.disk.DiskFile;
 import keel.storage.file.DiskFiles;
 
@@ -25,9 +25,9 @@ record BitFlip(Simulation simulation, Machine machine, RandomGenerator random) {
       names.removeIf(name -> !name.endsWith(".wal"));
     }
     boolean destroysTable =
-        random.nextInt(4) == 0 && names.stream().anyMatch(TableSpares::isSpareName);
+        random.nextInt(4) == 0 && names.stream().anyMatch(TableMirrors::isSpareName);
     if (destroysTable) {
-      names.removeIf(name -> !TableSpares.isSpareName(name));
+      names.removeIf(name -> !TableMirrors.isSpareName(name));
     }
     if (names.isEmpty()) {
       return;
@@ -48,9 +48,9 @@ record BitFlip(Simulation simulation, Machine machine, RandomGenerator random) {
         } else {
           machine.diskRecord.hasUnreadableSector = true;
           machine.disk.makeUnreadable(name, offset);
-          if (destroysTable && machine.disk.listFiles().contains(TableSpares.getTableName(name))) {
-            recordDamage(TableSpares.getTableName(name));
-            machine.disk.makeUnreadable(TableSpares.getTableName(name), offset);
+          if (destroysTable && machine.disk.listFiles().contains(TableMirrors.getTableName(name))) {
+            recordDamage(TableMirrors.getTableName(name));
+            machine.disk.makeUnreadable(TableMirrors.getTableName(name), offset);
           }
         }
       }
@@ -76,7 +76,7 @@ record BitFlip(Simulation simulation, Machine machine, RandomGenerator random) {
 
   /** Returns what the names of a file and of its second copy have in common. */
   private static String getStem(String name) {
-    if (TableSpares.isSpareName(name)) {
+    if (TableMirrors.isSpareName(name)) {
       return name; // TableLoss excuses less for both copies of a table.
     }
     return name.endsWith("checkpoint") ? "checkpoint" : name.replaceFirst("\\..*", "");

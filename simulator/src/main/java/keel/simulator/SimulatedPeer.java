@@ -29,7 +29,7 @@ import keel.storage.ReplicaListener;
 import keel.storage.StorageEnvironment;
 import keel.storage.StorageException;
 import keel.storage.directory.DataDirectory;
-import keel.storage.recovery.StrayFiles;
+import keel.storage.recovery.OrphanFiles;
 import keel.storage.repair.SalvageFile;
 import org.jspecify.annotations.Nullable;
 
@@ -128,7 +128,7 @@ final class SimulatedPeer extends SimulatedProcess implements ReplicaListener, R
         continue;
       }
       if (disk.hasMixedCopies
-          && (note.startsWith(StrayFiles.PROBLEM) || note.endsWith(".mirror"))) {
+          && (note.startsWith(OrphanFiles.PROBLEM) || note.endsWith(".mirror"))) {
         simulation.countBranch(Branch.COPIES_MERGED);
         continue;
       }

@@ -149,7 +149,7 @@ abstract class EntryDecoder {
       case WORD_CHANGE -> new Entry.WordChange(id, readKey(), readKey(), readContent());
       case TEXT_HEAD -> new Entry.TextHead(id, readTimestamp(id), readContext());
       case TOMBSTONE -> readTombstone(id);
-      case TEXT_GAP -> new Entry.TextGap(id, readKey(), readKey(), readId(), readContext());
+      case TEXT_GAP -> new Entry.PrunedRange(id, readKey(), readKey(), readId(), readContext());
       case TEXT_SIDE -> readTextSides(id);
       case TEXT_MERGE -> readTextMerge(id);
       case JOIN_CONTEXT -> new Entry.JoinContext(id, readId(), readContext());

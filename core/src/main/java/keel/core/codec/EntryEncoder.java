@@ -238,7 +238,7 @@ abstract class EntryEncoder {
       }
       case TOMBSTONE -> writeTombstone((Entry.Tombstone) entry);
       case TEXT_GAP -> {
-        Entry.TextGap gap = (Entry.TextGap) entry;
+        Entry.PrunedRange gap = (Entry.PrunedRange) entry;
         writeKey(gap.first());
         writeKey(gap.last());
         writeId(gap.firstInsertion());

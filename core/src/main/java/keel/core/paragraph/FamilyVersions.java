@@ -54,7 +54,7 @@ final class FamilyVersions {
   private final TextHeads heads;
   private final SiteTable sites;
   private final Boundaries boundaries;
-  private final RangeIndex<Entry.TextGap> gapIndex;
+  private final RangeIndex<Entry.PrunedRange> gapIndex;
   private final Long2ObjectMap<Change> removalsByGap = new Long2ObjectOpenHashMap<>(0);
   private final Long2ObjectMap<List<Piece>> piecesByMember = new Long2ObjectOpenHashMap<>(2);
   private final Long2ObjectMap<List<Lifetime>> startsByMember = new Long2ObjectOpenHashMap<>(0);
@@ -69,8 +69,9 @@ final class FamilyVersions {
     this.heads = heads;
     sites = nodes.sites;
     boundaries = family.getBoundaries(EntryKind.TEXT_BOUNDARY);
-    List<Entry.TextGap> storedGaps = family.getList(EntryKind.TEXT_GAP);
-    gapIndex = new RangeIndex<>(storedGaps, Entry.TextGap::first, Entry.TextGap::last, sites);
+    List<Entry.PrunedRange> storedGaps = family.getList(EntryKind.TEXT_GAP);
+    gapIndex =
+        new RangeIndex<>(storedGaps, Entry.PrunedRange::first, Entry.PrunedRange::last, sites);
     storedGaps.forEach(this::addGap);
     if (nodes.getRules() != MergeRules.FORMAT_2 && family.hasKind(EntryKind.WORD_CHANGE)) {
       FormatOneRemovals removals = new FormatOneRemovals(family, heads, sites);
@@ -99,7 +100,7 @@ final class FamilyVersions {
   }
 
   /** A head has seen the removal of a gap's content if it has seen all of its context. */
-  private void addGap(Entry.TextGap gap) {
+  private void addGap(Entry.PrunedRange gap) {
     Change removal = Change.COMMON;
     for (long id : gap.context()) {
       removal = removal.combineWith(getChange(id));
@@ -288,7 +289,8 @@ final class FamilyVersions {
     if (!mayMeetGap(tombstone)) {
       return;
     }
-    for (Entry.TextGap gap : gapIndex.listOverlapping(tombstone.key(), tombstone.getLastKey())) {
+    for (Entry.PrunedRange gap :
+        gapIndex.listOverlapping(tombstone.key(), tombstone.getLastKey())) {
       addPrunedRemovals(tombstone, keyCount, gap);
     }
   }
@@ -305,7 +307,7 @@ final class FamilyVersions {
   }
 
   /** Another author, or a merge, may have removed the same copy, and that tombstone was pruned. */
-  private void addPrunedRemovals(Entry.Tombstone tombstone, int keyCount, Entry.TextGap gap) {
+  private void addPrunedRemovals(Entry.Tombstone tombstone, int keyCount, Entry.PrunedRange gap) {
     Change pruned = removalsByGap.get(gap.id());
     Run run = tombstone.toRun();
     for (int from = 0, to = 0; from < keyCount; from = ++to) {
@@ -322,7 +324,7 @@ final class FamilyVersions {
     }
   }
 
-  private boolean mayHaveDroppedSite(Entry.TextGap gap, int site) {
+  private boolean mayHaveDroppedSite(Entry.PrunedRange gap, int site) {
     return gap.isTruncated()
         && site != SiteTable.INITIAL_SITE
         && !PackedIds.isCovered(PackedIds.pack(site, 1), gap.context())

@@ -103,7 +103,7 @@ public final class WordChangeSides {
                 each ->
                     OrderKeys.compare(left, each.getLastKey(), sites) < 0
                         && OrderKeys.compare(each.key(), right, sites) < 0)
-        && family.<Entry.TextGap>getList(EntryKind.TEXT_GAP).stream()
+        && family.<Entry.PrunedRange>getList(EntryKind.TEXT_GAP).stream()
             .noneMatch(gap -> gap.overlaps(left, right, sites));
   }
 

@@ -20,8 +20,8 @@ import keel.core.PinnedUnicode;
 import keel.core.codec.EditDecoder;
 import keel.core.edit.text.MarkSnapshot;
 import keel.core.edit.text.SplicedRange;
-import keel.core.edit.text.Surroundings;
 import keel.core.edit.text.TextLocation;
+import keel.core.edit.text.WordContext;
 import keel.core.edit.tree.ValueOperations;
 import keel.core.history.NodeReplay;
 import keel.core.paragraph.NodeViews;
@@ -260,12 +260,12 @@ final class InverseRecorder implements StepSink {
 
   private Inverse checkSurroundings(Node family, Inverse.RevertSplice splice) {
     SplicedRange range = SplicedRange.of(family, splice.removed(), splice.inserted(), nodes.sites);
-    Surroundings words =
+    WordContext words =
         unseenText.checkWords(
             family,
             range.getStart(),
             range.getEnd(),
-            new Surroundings(
+            new WordContext(
                 Objects.requireNonNull(splice.before()), Objects.requireNonNull(splice.after())));
     return new Inverse.RevertSplice(
         family.id,
@@ -476,7 +476,7 @@ final class InverseRecorder implements StepSink {
         member.isUndonePart() && family.id != member.id
             ? family.text.getRank(member.getBoundaryKey(), nodes.sites)
             : TextSlice.of(nodes, member).start();
-    Surroundings words =
+    WordContext words =
         unseenText.checkWords(
             family, index, index, TextLocation.findSurroundingsOfBreak(nodes, previous, member));
     addInverse(new Inverse.RevertBreak(member.id, words.before(), words.after(), List.of(step)));

@@ -7,7 +7,7 @@ import java.util.Objects;
 import java.util.function.Predicate;
 import keel.core.edit.text.SentenceContext;
 import keel.core.edit.text.SplicedRange;
-import keel.core.edit.text.Surroundings;
+import keel.core.edit.text.WordContext;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.Node;
@@ -26,10 +26,10 @@ record UnseenText(NodeSource nodes, Long2ObjectMap<Entry.TextHead> heads) {
   static final String UNKNOWN_WORD = "\uffff";
 
   /** Returns {@code words}, which surround a range of indexes, if the author has seen them. */
-  Surroundings checkWords(Node family, int start, int end, Surroundings words) {
+  WordContext checkWords(Node family, int start, int end, WordContext words) {
     return mayHaveChange(
             family, start - words.before().length() - 1, end + words.after().length() + 1)
-        ? new Surroundings(UNKNOWN_WORD, UNKNOWN_WORD)
+        ? new WordContext(UNKNOWN_WORD, UNKNOWN_WORD)
         : words;
   }
 
@@ -79,7 +79,8 @@ record UnseenText(NodeSource nodes, Long2ObjectMap<Entry.TextHead> heads) {
               && switch (entry) {
                 case Entry.Tombstone tombstone -> overlaps.test(tombstone);
                 case Entry.TextMerge merge -> merge.tombstones().stream().anyMatch(overlaps);
-                case Entry.TextGap gap -> !isAfter.test(gap.first()) && !isBefore.test(gap.last());
+                case Entry.PrunedRange gap ->
+                    !isAfter.test(gap.first()) && !isBefore.test(gap.last());
                 case Entry.Boundary boundary ->
                     boundary.kind() == EntryKind.TEXT_BOUNDARY
                         && boundary.owner() == boundary.member()

@@ -566,7 +566,7 @@ public sealed interface Entry {
    * @param firstInsertion the earliest insertion of that content if one site made all, or none
    * @param context covers its insertions and removals; ascending
    */
-  record TextGap(long id, int[] first, int[] last, long firstInsertion, long[] context)
+  record PrunedRange(long id, int[] first, int[] last, long firstInsertion, long[] context)
       implements Entry {
     /** Above the number of machines that can edit one word concurrently. */
     public static final int MAX_SITE_COUNT = 256;

@@ -12,7 +12,7 @@ import keel.core.Edit;
 import keel.core.Id;
 import keel.core.NodeContent;
 import keel.core.Operation;
-import keel.core.document.TextComposition;
+import keel.core.document.TextProvenance;
 import keel.core.view.CachingView;
 
 /**
@@ -104,8 +104,8 @@ final class LiveTypingWorkload extends Workload {
   private static Page readPage(Author author) {
     Id node = author.view.listNodes("para").getFirst().id();
     List<Id> characters = new ArrayList<>();
-    for (TextComposition.CharacterRun run :
-        new TextComposition(new CachingView(author.document)).listCharacterRuns(node)) {
+    for (TextProvenance.CharacterRun run :
+        new TextProvenance(new CachingView(author.document)).listCharacterRuns(node)) {
       for (int index = 0; index < run.length(); index++) {
         characters.add(run.site() == 0 ? node : new Id(run.site(), Math.abs(run.start() + index)));
       }

@@ -13,7 +13,7 @@ import keel.core.InvalidOperationException;
 import keel.core.NodeView;
 import keel.core.Operation;
 import keel.core.Position;
-import keel.core.document.TextComposition;
+import keel.core.document.TextProvenance;
 import keel.core.intention.Action.Kind;
 import keel.core.view.CachingView;
 
@@ -157,13 +157,13 @@ abstract class TracedTextWorkload extends ParagraphWorkload {
   /** Returns the characters that {@code action}, the latest of {@code author}, has created. */
   private static String readTypedText(Author author, Action action) {
     Edit edit = action.edits().getFirst();
-    TextComposition composition = new TextComposition(new CachingView(author.document));
+    TextProvenance composition = new TextProvenance(new CachingView(author.document));
     List<NodeView> nodes = new ArrayList<>(author.view.nodes.values());
     nodes.addAll(author.view.deletedNodes.values());
     StringBuilder typed = new StringBuilder();
     for (NodeView node : nodes) {
       int offset = 0;
-      for (TextComposition.CharacterRun run : composition.listCharacterRuns(node.id())) {
+      for (TextProvenance.CharacterRun run : composition.listCharacterRuns(node.id())) {
         if (run.site() == edit.site() && Math.abs(run.start()) >= edit.firstCounter()) {
           typed.append(node.text(), offset, offset + run.length());
         }

@@ -15,7 +15,7 @@ import keel.core.NodeState;
 import keel.core.NodeView;
 import keel.core.Operation;
 import keel.core.document.Document;
-import keel.core.document.TextComposition;
+import keel.core.document.TextProvenance;
 import keel.core.history.MemoryArea;
 import keel.core.view.CachingView;
 import org.junit.jupiter.api.Test;
@@ -136,7 +136,7 @@ class JoinedTextPropertiesTest {
   }
 
   private static List<Object> describeComposition(Document document, Id id) {
-    TextComposition composition = new TextComposition(new CachingView(document));
+    TextProvenance composition = new TextProvenance(new CachingView(document));
     return List.of(
         document.getRevision(id),
         composition.listCharacterRuns(id),
@@ -150,7 +150,7 @@ class JoinedTextPropertiesTest {
     assertThat(visible).doesNotHaveDuplicates();
     assertThat(document.listConflicts()).extracting(Conflict::id).doesNotHaveDuplicates();
     MemoryArea area = document.createSnapshot().getMemoryArea();
-    TextComposition composition = new TextComposition(new CachingView(document));
+    TextProvenance composition = new TextProvenance(new CachingView(document));
     for (NodeView node : nodes) {
       for (char character : listCharacters(node).stream().limit(1).toList()) {
         assertThat(area.searchSubtrees(String.valueOf(character), null, 1).isEmpty())

@@ -19,7 +19,7 @@ import keel.core.NodeState;
 import keel.core.NodeView;
 import keel.core.Operation;
 import keel.core.document.Document;
-import keel.core.document.TextComposition;
+import keel.core.document.TextProvenance;
 import keel.core.history.DeletedSubtree;
 import keel.core.history.EditSplitter;
 import keel.core.history.MemoryArea;
@@ -155,7 +155,7 @@ class RecoveryPropertiesTest {
                     conflict ->
                         conflict.kind() == Conflict.Kind.CONCURRENT_TEXT
                             && (conflict.node().equals(id)
-                                || new TextComposition(new CachingView(stepwise))
+                                || new TextProvenance(new CachingView(stepwise))
                                     .listRelatedTextNodes(id)
                                     .contains(conflict.node())));
         List<Object> values =
@@ -171,7 +171,7 @@ class RecoveryPropertiesTest {
       }
     }
     NodeVersion earlier = versions.get(history.random.nextInt(versions.size()));
-    new TextComposition(new CachingView(replica.document))
+    new TextProvenance(new CachingView(replica.document))
         .listRelatedTextNodes(id)
         .forEach(replica.document::getRevision);
     List<Operation> operations =
@@ -188,7 +188,7 @@ class RecoveryPropertiesTest {
       return;
     }
     NodeView node = replica.document.getNode(id);
-    TextComposition composition = new TextComposition(new CachingView(replica.document));
+    TextProvenance composition = new TextProvenance(new CachingView(replica.document));
     assertSameLabelAndAttributes(node, earlier);
 
     if (node.text().length() < earlier.text().length()) { // The rest has been split off and moved.

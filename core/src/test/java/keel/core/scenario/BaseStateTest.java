@@ -16,7 +16,7 @@ import keel.core.NodeState;
 import keel.core.Operation;
 import keel.core.Position;
 import keel.core.SeenText;
-import keel.core.document.TextComposition;
+import keel.core.document.TextProvenance;
 import keel.core.view.CachingView;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
@@ -370,7 +370,7 @@ class BaseStateTest {
   }
 
   private static SeenText readSeenText(Peer peer, String name) {
-    TextComposition composition = new TextComposition(new CachingView(peer.document));
+    TextProvenance composition = new TextProvenance(new CachingView(peer.document));
     return new SeenText(
         peer.getText(name),
         composition.listCharacterRuns(peer.getId(name)).stream()

@@ -8,7 +8,7 @@ import java.util.Map;
 import keel.core.Id;
 import keel.core.Operation;
 import keel.core.SeenText;
-import keel.core.document.TextComposition;
+import keel.core.document.TextProvenance;
 import keel.core.view.CachingView;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -172,7 +172,7 @@ class DelayedTypingTest {
     }
 
     private List<SeenText.SeenRun> listCharacters() {
-      TextComposition composition = new TextComposition(new CachingView(peer.document));
+      TextProvenance composition = new TextProvenance(new CachingView(peer.document));
       List<SeenText.SeenRun> all = new ArrayList<>();
       for (Id paragraph : peer.document.getChildren(peer.getId("R"))) {
         for (var run : composition.listCharacterRuns(paragraph)) {

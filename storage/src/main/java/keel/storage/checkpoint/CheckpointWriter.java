@@ -75,7 +75,7 @@ public final class CheckpointWriter implements AutoCloseable {
         table.closeDescriptor();
         table.releasePages();
         DiskFiles.deleteQuietly(disk, table.getName());
-        DiskFiles.deleteQuietly(disk, TableSpares.getSpareName(table.getName()));
+        DiskFiles.deleteQuietly(disk, TableMirrors.getSpareName(table.getName()));
       }
     }
   }

@@ -15,7 +15,7 @@ import keel.storage.StorageException.Code;
 import keel.storage.VerificationReport;
 import keel.storage.blob.BlobStore;
 import keel.storage.checkpoint.ManifestFile;
-import keel.storage.checkpoint.TableSpares;
+import keel.storage.checkpoint.TableMirrors;
 import keel.storage.disk.Disk;
 import keel.storage.disk.DiskFile;
 import keel.storage.file.DiskFiles;
@@ -26,8 +26,8 @@ import keel.storage.log.LogContent;
 import keel.storage.log.LogFormat;
 import keel.storage.log.LogMirror;
 import keel.storage.recovery.LogRestorer;
+import keel.storage.recovery.OrphanFiles;
 import keel.storage.recovery.Recovery;
-import keel.storage.recovery.StrayFiles;
 import keel.storage.repair.SalvageFile;
 import keel.storage.repair.Verifier;
 import org.jspecify.annotations.Nullable;
@@ -110,7 +110,7 @@ final class Backup {
       Recovery recovery = Recovery.read(target, targetManifest, new SplittableRandom(0));
       beforeCommit.accept(recovery);
       if (!recovery.history().listUncomposedGaps().isEmpty()) {
-        new TableSpares(target).writeMissingFiles(recovery.checkpoint().store().listTables());
+        new TableMirrors(target).writeMissingFiles(recovery.checkpoint().store().listTables());
       }
       DiskFiles.commitRename(target, FileNames.PENDING_MANIFEST, FileNames.MANIFEST);
       return report;
@@ -118,7 +118,7 @@ final class Backup {
       DiskFiles.deleteQuietly(target, FileNames.MANIFEST);
       for (String name : openFiles.keySet()) {
         DiskFiles.deleteQuietly(target, name);
-        DiskFiles.deleteQuietly(target, TableSpares.getSpareName(name));
+        DiskFiles.deleteQuietly(target, TableMirrors.getSpareName(name));
       }
       contents.keySet().forEach(name -> DiskFiles.deleteQuietly(target, name));
       sideFileNames.forEach(name -> DiskFiles.deleteQuietly(target, name));
@@ -161,7 +161,7 @@ final class Backup {
   private boolean trySnapshot() throws IOException {
     byte[] checkpoint = DiskFiles.readFile(source, FileNames.CHECKPOINT);
     List<String> names = listCopiedNames();
-    StrayFiles.checkAbsent(source, sourceManifest.deviceId());
+    OrphanFiles.checkAbsent(source, sourceManifest.deviceId());
     // Newest first: a log that has a successor is sealed by the time that it is read.
     for (String name : names.reversed()) {
       FileNames.Numbered file = FileNames.parse(name);
@@ -199,7 +199,7 @@ final class Backup {
     return file != null
         && file.kind() != FileNames.Kind.MIRROR
         && file.kind() != FileNames.Kind.SPARE
-        && !TableSpares.isSpareName(file.toString())
+        && !TableMirrors.isSpareName(file.toString())
         && file.kind() != FileNames.Kind.CHECKPOINT_COPY;
   }
 

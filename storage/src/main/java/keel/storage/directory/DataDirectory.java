@@ -48,8 +48,8 @@ import keel.storage.migration.MigratedView;
 import keel.storage.migration.Migration;
 import keel.storage.recovery.LogRestorer;
 import keel.storage.recovery.LogTail;
+import keel.storage.recovery.OrphanFiles;
 import keel.storage.recovery.Recovery;
-import keel.storage.recovery.StrayFiles;
 import keel.storage.repair.ArchiveOrder;
 import keel.storage.repair.Repair;
 import keel.storage.repair.SalvageFile;
@@ -194,7 +194,7 @@ public final class DataDirectory {
     try {
       checkOrderOfEarlierRelease();
       Migration.migrateFiles(disk);
-      StrayFiles.checkAbsent(disk, manifest.deviceId());
+      OrphanFiles.checkAbsent(disk, manifest.deviceId());
       MonitoredDisk monitored = new MonitoredDisk(disk);
       new LogRestorer(monitored, manifest.deviceId())
           .restoreLogs(() -> Checkpoint.read(monitored, _ -> List.of()).firstLog());
@@ -356,7 +356,7 @@ public final class DataDirectory {
     return callLocked(
         true,
         () -> {
-          StrayFiles.checkAbsent(view, manifest.deviceId());
+          OrphanFiles.checkAbsent(view, manifest.deviceId());
           Recovery recovery = Recovery.read(view, manifest, new SplittableRandom());
           new LogRestorer(view, manifest.deviceId()).checkLogsComplete();
           return createStoredManual(recovery);

@@ -17,7 +17,7 @@ import keel.storage.archive.ArchiveSegment;
 import keel.storage.archive.EditHistory;
 import keel.storage.checkpoint.Checkpoint;
 import keel.storage.checkpoint.CheckpointCopy;
-import keel.storage.checkpoint.TableSpares;
+import keel.storage.checkpoint.TableMirrors;
 import keel.storage.composition.CompositionCodec;
 import keel.storage.composition.KeptCompositions;
 import keel.storage.disk.Disk;
@@ -89,7 +89,7 @@ public record Recovery(
           && file.kind() != FileNames.Kind.SPARE) {
         lastFileNumber = Math.max(lastFileNumber, file.number());
         if (!tableNames.contains(
-            TableSpares.isSpareName(name) ? TableSpares.getTableName(name) : name)) {
+            TableMirrors.isSpareName(name) ? TableMirrors.getTableName(name) : name)) {
           garbage.add(name);
         }
       }

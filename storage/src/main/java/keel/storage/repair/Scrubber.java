@@ -9,7 +9,7 @@ import keel.storage.StorageException;
 import keel.storage.archive.ArchiveSegment;
 import keel.storage.checkpoint.Checkpoint;
 import keel.storage.checkpoint.ManifestFile;
-import keel.storage.checkpoint.TableSpares;
+import keel.storage.checkpoint.TableMirrors;
 import keel.storage.disk.Disk;
 import keel.storage.file.BlockFile;
 import keel.storage.file.DiskFiles;
@@ -109,7 +109,7 @@ public final class Scrubber {
     for (FileNames.Numbered file : FileNames.listNumbered(disk, FileNames.Kind.SPARE)) {
       checkArchiveFile(disk, file.toString());
     }
-    for (String name : new TableSpares(disk).listNames()) {
+    for (String name : new TableMirrors(disk).listNames()) {
       try {
         checkTableSpare(disk, name);
       } catch (NoSuchFileException ignored) {

@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import keel.storage.archive.ArchiveSegment;
-import keel.storage.checkpoint.TableSpares;
+import keel.storage.checkpoint.TableMirrors;
 import keel.storage.disk.Disk;
 import keel.storage.file.DiskFiles;
 import keel.storage.file.Failures;
@@ -33,7 +33,7 @@ record SpareRestorer(Disk disk, Quarantine quarantine) {
         disk.deleteFile(spare.toString()); // The repair may set its original aside.
       }
     }
-    for (String name : new TableSpares(disk).listNames()) {
+    for (String name : new TableMirrors(disk).listNames()) {
       String problem = Failures.findDamage(() -> Scrubber.checkTableSpare(disk, name));
       if (problem != null) {
         quarantineSpare(name, problem);
@@ -49,10 +49,10 @@ record SpareRestorer(Disk disk, Quarantine quarantine) {
    * Returns false if the damaged table {@code name} has no spare. Follows {@link #restoreFiles}.
    */
   boolean restoreTable(String name, String problem) throws IOException {
-    if (!disk.listFiles().contains(TableSpares.getSpareName(name))) {
+    if (!disk.listFiles().contains(TableMirrors.getSpareName(name))) {
       return false;
     }
-    replaceBySpare(name, TableSpares.getSpareName(name), problem);
+    replaceBySpare(name, TableMirrors.getSpareName(name), problem);
     disk.syncDirectory();
     return true;
   }

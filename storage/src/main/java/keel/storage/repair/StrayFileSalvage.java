@@ -28,7 +28,7 @@ import keel.storage.file.FileNames;
 import keel.storage.file.Quarantine;
 import keel.storage.log.LogMirror;
 import keel.storage.recovery.LogTail;
-import keel.storage.recovery.StrayFiles;
+import keel.storage.recovery.OrphanFiles;
 import keel.storage.repair.SalvageFile.Salvaged;
 import keel.storage.repair.SalvageFile.Step;
 import keel.storage.segment.EditSegment.Position;
@@ -37,7 +37,7 @@ import keel.storage.table.RecordTable;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Continues a directory that has {@link StrayFiles} from its latest checkpoint, with that one's
+ * Continues a directory that has {@link OrphanFiles} from its latest checkpoint, with that one's
  * history and an empty log. All other edits move to salvage files, from which the replica applies
  * them.
  */
@@ -54,11 +54,11 @@ record StrayFileSalvage(Disk disk, Manifest manifest) {
         return;
       }
       Map<FileNames.Numbered, Checkpoint> copies = readIntactCopies();
-      if (StrayFiles.findFiles(disk, manifest.deviceId(), checkpoints.getFirst()).isEmpty()
+      if (OrphanFiles.findFiles(disk, manifest.deviceId(), checkpoints.getFirst()).isEmpty()
           && (copies.isEmpty() || hasAllTables())) {
         return;
       }
-      quarantine.addNote(StrayFiles.PROBLEM + "; the edits of both are kept");
+      quarantine.addNote(OrphanFiles.PROBLEM + "; the edits of both are kept");
       // Nothing tells which copy has received a composition.
       for (FileNames.Numbered file : FileNames.listNumbered(disk, FileNames.Kind.COMPOSED)) {
         disk.deleteFile(file.toString());
@@ -69,7 +69,7 @@ record StrayFileSalvage(Disk disk, Manifest manifest) {
       Checkpoint checkpoint = restoreLatestCheckpoint(checkpoints.getFirst(), copies);
       checkpoints.addAll(copies.values());
       checkpoints.removeIf(other -> other.store().liveTables().isEmpty());
-      List<FileNames.Numbered> files = StrayFiles.listFiles(disk, manifest.deviceId(), checkpoint);
+      List<FileNames.Numbered> files = OrphanFiles.listFiles(disk, manifest.deviceId(), checkpoint);
       writeSalvageFiles(files, checkpoint, checkpoints);
       String names = files.stream().map(Object::toString).collect(Collectors.joining(" "));
       DiskFiles.replaceFile(disk, PENDING_LIST, names.getBytes(StandardCharsets.UTF_8));

@@ -29,8 +29,8 @@ import keel.storage.disk.Disk;
 import keel.storage.file.Failures;
 import keel.storage.file.FileNames;
 import keel.storage.recovery.LogRestorer;
+import keel.storage.recovery.OrphanFiles;
 import keel.storage.recovery.Recovery;
-import keel.storage.recovery.StrayFiles;
 import keel.storage.segment.EditSegment;
 import keel.storage.segment.SiteRanges;
 import keel.storage.table.MemorySegmentTable;
@@ -66,7 +66,7 @@ public final class Verifier {
     fileCount = 2;
     runCheck(
         () -> {
-          StrayFiles.checkAbsent(disk, manifest.deviceId());
+          OrphanFiles.checkAbsent(disk, manifest.deviceId());
           Recovery recovery = Recovery.read(disk, manifest, new SplittableRandom(0));
           new LogRestorer(disk, manifest.deviceId()).checkLogsComplete();
           fileCount++;

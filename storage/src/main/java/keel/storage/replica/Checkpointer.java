@@ -23,7 +23,7 @@ import keel.storage.checkpoint.Checkpoint;
 import keel.storage.checkpoint.CheckpointSchedule;
 import keel.storage.checkpoint.CheckpointWriter;
 import keel.storage.checkpoint.ReplyIndex;
-import keel.storage.checkpoint.TableSpares;
+import keel.storage.checkpoint.TableMirrors;
 import keel.storage.composition.CompositionCodec;
 import keel.storage.disk.Disk;
 import keel.storage.file.Failures;
@@ -251,7 +251,7 @@ final class Checkpointer {
 
   /** The next checkpoint or start repeats a copy that fails. */
   private CompletableFuture<Void> updateTableSpares() {
-    TableSpares spares = new TableSpares(disk);
+    TableMirrors spares = new TableMirrors(disk);
     List<RecordTable> tables = checkpoint.store().listTables();
     return Tasks.runOnWorker(
         environment,
@@ -406,7 +406,7 @@ final class Checkpointer {
               cut.firstLog(),
               cut.gaps());
       if (needsSpares) {
-        new TableSpares(disk).writeMissingFiles(next.store().listTables());
+        new TableMirrors(disk).writeMissingFiles(next.store().listTables());
       }
       writer.commit(next);
       return next;

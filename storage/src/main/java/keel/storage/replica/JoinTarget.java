@@ -18,7 +18,7 @@ import keel.storage.StorageException;
 import keel.storage.archive.EditHistory;
 import keel.storage.checkpoint.Checkpoint;
 import keel.storage.checkpoint.ManifestFile;
-import keel.storage.checkpoint.TableSpares;
+import keel.storage.checkpoint.TableMirrors;
 import keel.storage.file.DiskFiles;
 import keel.storage.file.Failures;
 import keel.storage.file.MonitoredDisk;
@@ -111,7 +111,7 @@ public final class JoinTarget implements CheckpointDownload.Target {
         Failures.decode("the received header", () -> Document.open(store, 0, random).getVersion());
     List<Checkpoint.Gap> gaps = writeRecentEdits(version, recentEdits);
     if (gaps.getFirst().ranges().length > 0) {
-      new TableSpares(disk).writeMissingFiles(store.listTables());
+      new TableMirrors(disk).writeMissingFiles(store.listTables());
     }
     ManifestFile.commit(disk, store, gaps);
     try {

@@ -15,7 +15,7 @@ import keel.simulateddisk.MemoryDisk;
 import keel.storage.Fixtures;
 import keel.storage.Replica;
 import keel.storage.TestRuntime;
-import keel.storage.checkpoint.TableSpares;
+import keel.storage.checkpoint.TableMirrors;
 import keel.storage.directory.DataDirectory;
 import keel.storage.file.BitErrorCorrector;
 import keel.storage.file.DiskFiles;
@@ -78,7 +78,7 @@ class IncompleteGroupTest {
 
   @Test
   void lostTableIsRestoredFromItsSpare() throws IOException {
-    new TableSpares(disk).deleteFiles(); // Format 2 had none.
+    new TableMirrors(disk).deleteFiles(); // Format 2 had none.
     incomplete.runMaintenance();
     runtime.runAllTasks();
     MemoryDisk damaged = disk.copyAfterKill();
@@ -138,7 +138,7 @@ class IncompleteGroupTest {
   private MemoryDisk repairLostTable() throws IOException {
     MemoryDisk damaged = disk.copyAfterKill();
     damaged.deleteFile(tableName);
-    new TableSpares(damaged).deleteFiles();
+    new TableMirrors(damaged).deleteFiles();
     new Repair(damaged).repairFiles();
     return damaged;
   }

@@ -34,7 +34,7 @@ import keel.storage.ReplicaListener;
 import keel.storage.StorageException;
 import keel.storage.TestRuntime;
 import keel.storage.checkpoint.Checkpoint;
-import keel.storage.checkpoint.TableSpares;
+import keel.storage.checkpoint.TableMirrors;
 import keel.storage.directory.CopyOptions;
 import keel.storage.directory.DataDirectory;
 import keel.storage.disk.Disk;
@@ -224,7 +224,7 @@ class RepairTest {
     runtime.await(joiner.writeCheckpoint());
     saveInserts(runtime, joiner, 2);
     MemoryDisk damaged = joinerDisk.copyAfterKill();
-    new TableSpares(damaged).deleteFiles();
+    new TableMirrors(damaged).deleteFiles();
     // One flipped bit would be corrected.
     flipBitInText(damaged, ".live", "Inspect valve");
     flipBitInText(damaged, ".live", "Inspect valve");
@@ -326,7 +326,7 @@ class RepairTest {
     MemoryDisk damaged = joinerDisk.copyAfterKill();
     damaged.deleteFile(FileNames.listNumbered(damaged, FileNames.Kind.LIVE).getFirst().toString());
 
-    new TableSpares(damaged).deleteFiles();
+    new TableMirrors(damaged).deleteFiles();
 
     assertThat(openOrRepair(damaged)).isNull();
     assertThat(SalvageFile.listNames(damaged)).hasSize(3);

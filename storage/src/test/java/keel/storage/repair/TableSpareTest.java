@@ -20,7 +20,7 @@ import keel.simulateddisk.MemoryDisk;
 import keel.storage.Fixtures;
 import keel.storage.Replica;
 import keel.storage.TestRuntime;
-import keel.storage.checkpoint.TableSpares;
+import keel.storage.checkpoint.TableMirrors;
 import keel.storage.directory.DataDirectory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -126,8 +126,8 @@ class TableSpareTest {
 
   private static MemoryDisk destroyTableAndRepair(MemoryDisk source) throws IOException {
     MemoryDisk damaged = source.copyAfterKill();
-    damaged.deleteFile(TableSpares.getTableName(new TableSpares(damaged).listNames().getFirst()));
-    new TableSpares(damaged).deleteFiles();
+    damaged.deleteFile(TableMirrors.getTableName(new TableMirrors(damaged).listNames().getFirst()));
+    new TableMirrors(damaged).deleteFiles();
     new Repair(damaged).repairFiles();
     return damaged;
   }
@@ -138,7 +138,7 @@ class TableSpareTest {
     new DataDirectory(disk).copyTo(new DataDirectory(backup), List.of());
     assertEachTableIsRestored(backup);
 
-    new TableSpares(backup).deleteFiles();
+    new TableMirrors(backup).deleteFiles();
     startPeer(backup);
 
     assertEachTableIsRestored(backup);
@@ -146,7 +146,7 @@ class TableSpareTest {
 
   @Test
   void damagedSpareIsFoundAndWrittenAgain() throws IOException {
-    String name = new TableSpares(disk).listNames().getFirst();
+    String name = new TableMirrors(disk).listNames().getFirst();
     disk.flipBit(name, 20 * 8);
 
     assertThatThrownBy(() -> runtime.await(laptop.scrubFiles())).hasMessageContaining(name);
@@ -158,11 +158,11 @@ class TableSpareTest {
 
   @Test
   void sparesAreDeletedOnceTheHistoryIsComplete() throws IOException {
-    assertThat(new TableSpares(disk).listNames()).isNotEmpty();
+    assertThat(new TableMirrors(disk).listNames()).isNotEmpty();
 
     runtime.await(laptop.appendHistory(readMissing(runtime, origin, FixedVersion.EMPTY)));
 
-    assertThat(new TableSpares(disk).listNames()).isEmpty();
+    assertThat(new TableMirrors(disk).listNames()).isEmpty();
   }
 
   @Test
@@ -171,7 +171,7 @@ class TableSpareTest {
 
     runtime.await(laptop.appendHistory(readMissing(runtime, origin, FixedVersion.EMPTY)));
 
-    assertThat(new TableSpares(disk).listNames()).isEmpty();
+    assertThat(new TableMirrors(disk).listNames()).isEmpty();
     assertVerifies(disk.copyAfterKill());
   }
 
@@ -187,10 +187,10 @@ class TableSpareTest {
     // The first saves use the preallocated bytes of the log.
     do {
       saveInserts(runtime, laptop, 1);
-    } while (!new TableSpares(disk).listNames().isEmpty());
+    } while (!new TableMirrors(disk).listNames().isEmpty());
     disk.setCapacityBytes(Long.MAX_VALUE);
     runtime.await(laptop.writeCheckpoint());
-    assertThat(new TableSpares(disk).listNames()).isEmpty();
+    assertThat(new TableMirrors(disk).listNames()).isEmpty();
     MemoryDisk restarted = disk.copyAfterKill();
     startPeer(restarted);
 
@@ -199,12 +199,12 @@ class TableSpareTest {
 
   @Test
   void fullDiskKeepsTheSpareOfADamagedTable() throws IOException {
-    String name = new TableSpares(disk).listNames().getFirst();
-    disk.makeUnreadable(TableSpares.getTableName(name), 0);
+    String name = new TableMirrors(disk).listNames().getFirst();
+    disk.makeUnreadable(TableMirrors.getTableName(name), 0);
     disk.setCapacityBytes(disk.getUsedBytes());
 
     assertThatThrownBy(() -> runtime.await(laptop.scrubFiles()))
-        .hasMessageContaining(TableSpares.getTableName(name));
+        .hasMessageContaining(TableMirrors.getTableName(name));
     assertThatThrownBy(
             () ->
                 runtime.await(
@@ -219,7 +219,7 @@ class TableSpareTest {
         source.listFiles().stream().filter(name -> name.matches("\\d.*\\.(live|memory)")).toList();
     assertThat(tableNames)
         .anyMatch(name -> name.endsWith(".memory"))
-        .hasSameSizeAs(new TableSpares(source).listNames());
+        .hasSameSizeAs(new TableMirrors(source).listNames());
     for (String name : tableNames) {
       for (boolean isDeleted : List.of(false, true)) {
         MemoryDisk damaged = source.copyAfterPowerLoss(runtime.random);

@@ -175,7 +175,7 @@ public final class BaseVersion {
    * Returns the part of {@code gap} in {@code parent} that lies between the siblings which the
    * author saw. It extends across an unseen boundary, so that a new key follows its next sibling.
    */
-  ChildGap narrowGap(Node parent, ChildGap gap, long excluded) {
+  KeyInterval narrowGap(Node parent, KeyInterval gap, long excluded) {
     boolean holdsSibling =
         siblingKey != null
             && new KeyRange(gap.left(), gap.right()).contains(siblingKey, edit.sites);
@@ -183,7 +183,7 @@ public final class BaseVersion {
     int[] seenRight = edit.getSeenTree().findGap(parent, left, excluded).keys().right();
     Entry.Boundary end = new BoundaryCopies(edit).findEnd(parent, EntryKind.CHILD_BOUNDARY);
     boolean endsAtBoundary = end != null && Arrays.equals(end.key(), gap.right());
-    return new ChildGap(
+    return new KeyInterval(
         left,
         endsAtBoundary || (seenRight != null && edit.keys.isOrdered(seenRight, gap.right()))
             ? seenRight

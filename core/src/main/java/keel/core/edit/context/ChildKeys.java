@@ -74,7 +74,7 @@ public record ChildKeys(EditContext edit) {
    * Returns a key before {@code index} that spends {@code keyId}, ignoring the child {@code node}.
    */
   public int[] createKey(Node parent, int index, long node, long keyId) {
-    ChildGap neighbours = findSeenGap(parent, index, node);
+    KeyInterval neighbours = findSeenGap(parent, index, node);
     PartKeys.Gap gap = PartKeys.findGap(neighbours.left(), neighbours.right());
     KeyFactory.KeyList siblings =
         test -> {
@@ -106,10 +106,10 @@ public record ChildKeys(EditContext edit) {
     if (path == null) {
       return createKey(parent, index, node.id, keyId);
     }
-    ChildGap neighbours = findSeenGap(parent, index, node.id);
+    KeyInterval neighbours = findSeenGap(parent, index, node.id);
     if (limit != null
         && new KeyRange(neighbours.left(), neighbours.right()).contains(limit, edit.sites)) {
-      neighbours = new ChildGap(neighbours.left(), limit);
+      neighbours = new KeyInterval(neighbours.left(), limit);
     } else if (isOwn(node.placement.key())
         && (isOwn(neighbours.left()) || isOwn(neighbours.right()))) {
       return createKey(parent, index, node.id, keyId);
@@ -130,7 +130,7 @@ public record ChildKeys(EditContext edit) {
    * if a child has been in {@code target} before, or no such key fits.
    */
   public int @Nullable [] createJoinPrefix(Node joined, Node target) {
-    ChildGap gap = findGap(target, target.getChildCount(), PackedIds.NONE);
+    KeyInterval gap = findGap(target, target.getChildCount(), PackedIds.NONE);
     boolean hasReturningChild =
         IntStream.range(0, joined.getChildCount())
             .mapToObj(index -> edit.nodes.getNode(joined.getChild(index)).getEffectiveEntries())
@@ -156,7 +156,7 @@ public record ChildKeys(EditContext edit) {
    * restored children keep their order.
    */
   public int @Nullable [] findJoinPrefix(Node joined, Node child, Node host, Position position) {
-    ChildGap neighbours = findGap(host, findIndex(host, position), child.id);
+    KeyInterval neighbours = findGap(host, findIndex(host, position), child.id);
     PartKeys.Gap gap = PartKeys.findGap(neighbours.left(), neighbours.right());
     int[] suffix =
         new KeyFactory(edit.sites, PackedIds.getSiteIndex(joined.id))
@@ -194,7 +194,7 @@ public record ChildKeys(EditContext edit) {
   /** Returns a key for {@code node} between {@code previous} and what others insert after that. */
   public int[] createAdjacentKey(Node previous, Node node) {
     Node parent = edit.nodes.getOwner(previous.placement);
-    ChildGap neighbours =
+    KeyInterval neighbours =
         findGap(parent, ChildLists.findChild(edit.nodes, parent, previous.id) + 1, node.id);
     PartKeys.Gap gap = PartKeys.findGap(neighbours.left(), neighbours.right());
     return OrderKeys.concatenate(
@@ -238,8 +238,8 @@ public record ChildKeys(EditContext edit) {
         edit.getSeenTree(), node, parent, findSeenGap(parent, index, PackedIds.NONE).left());
   }
 
-  private ChildGap findSeenGap(Node parent, int index, long excluded) {
-    ChildGap gap = ChildGap.before(edit.nodes, parent, index, excluded);
+  private KeyInterval findSeenGap(Node parent, int index, long excluded) {
+    KeyInterval gap = KeyInterval.before(edit.nodes, parent, index, excluded);
     return skipJoinedNodes(
         parent,
         index,
@@ -253,13 +253,13 @@ public record ChildKeys(EditContext edit) {
     return key != null && edit.keys.isOwn(KeyFactory.getId(key));
   }
 
-  /** As {@link ChildGap#before}, but after the nodes that are joined to the left neighbour. */
-  public ChildGap findGap(Node parent, int index, long excluded) {
+  /** As {@link KeyInterval#before}, but after the nodes that are joined to the left neighbour. */
+  public KeyInterval findGap(Node parent, int index, long excluded) {
     return skipJoinedNodes(
-        parent, index, excluded, ChildGap.before(edit.nodes, parent, index, excluded));
+        parent, index, excluded, KeyInterval.before(edit.nodes, parent, index, excluded));
   }
 
-  private ChildGap skipJoinedNodes(Node parent, int index, long excluded, ChildGap gap) {
+  private KeyInterval skipJoinedNodes(Node parent, int index, long excluded, KeyInterval gap) {
     int leftIndex = index > 0 && parent.getChild(index - 1) == excluded ? index - 2 : index - 1;
     if (leftIndex < 0) {
       return skipJoinedChildren(parent, gap);
@@ -273,19 +273,19 @@ public record ChildKeys(EditContext edit) {
         text.findLastAdjacentMember(text.segments().size(), gap.right(), edit.sites)
             .placement
             .key();
-    return edit.keys.isOrdered(gap.left(), key) ? new ChildGap(key, gap.right()) : gap;
+    return edit.keys.isOrdered(gap.left(), key) ? new KeyInterval(key, gap.right()) : gap;
   }
 
   /**
    * The text of a child that is joined to {@code parent} precedes {@code firstGap}, and so must its
    * key.
    */
-  private ChildGap skipJoinedChildren(Node parent, ChildGap firstGap) {
-    ChildGap gap = firstGap;
+  private KeyInterval skipJoinedChildren(Node parent, KeyInterval firstGap) {
+    KeyInterval gap = firstGap;
     for (Node member : Joins.listMembers(edit.nodes, parent)) {
       if (member.placement.family() == parent.childFamily
           && new KeyRange(gap.left(), gap.right()).contains(member.placement.key(), edit.sites)) {
-        gap = new ChildGap(member.placement.key(), gap.right());
+        gap = new KeyInterval(member.placement.key(), gap.right());
       }
     }
     return gap;

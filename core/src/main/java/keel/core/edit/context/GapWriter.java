@@ -12,7 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import keel.core.state.Entry;
-import keel.core.state.Entry.TextGap;
+import keel.core.state.Entry.PrunedRange;
 import keel.core.state.Entry.Tombstone.Content;
 import keel.core.state.EntryKind;
 import keel.core.state.KeyRange;
@@ -25,13 +25,13 @@ import keel.core.text.RangeIndex;
 import keel.core.text.Words;
 
 /**
- * Replaces tombstones by {@link TextGap gaps}. Those at one position of the text become one, so the
- * length of the text bounds their number, and a gap never spreads to another word.
+ * Replaces tombstones by {@link PrunedRange gaps}. Those at one position of the text become one, so
+ * the length of the text bounds their number, and a gap never spreads to another word.
  */
 final class GapWriter {
   private final EditContext edit;
   private final Node family;
-  private final Map<Content, TextGap> newGaps = new LinkedHashMap<>();
+  private final Map<Content, PrunedRange> newGaps = new LinkedHashMap<>();
   private final RangeIndex<Entry.Tombstone> keptTombstones;
 
   /** The {@code pruned} tombstones have been removed from {@code family}. */
@@ -59,7 +59,7 @@ final class GapWriter {
    * an author who never saw the insertions.
    */
   void replaceTombstones() {
-    List<TextGap> gaps = new ArrayList<>(family.getList(EntryKind.TEXT_GAP));
+    List<PrunedRange> gaps = new ArrayList<>(family.getList(EntryKind.TEXT_GAP));
     gaps.addAll(newGaps.values());
     gaps.sort((a, b) -> OrderKeys.compare(a.first(), b.first(), edit.sites));
     writeGaps(gaps.stream().filter(gap -> edit.isOwnSite(gap.firstInsertion())).toList());
@@ -67,7 +67,7 @@ final class GapWriter {
   }
 
   /** A gap has no id until it is written. The removed runs start at {@code firstKeys}. */
-  private static TextGap createGap(Entry.Tombstone tombstone, Set<IntList> firstKeys) {
+  private static PrunedRange createGap(Entry.Tombstone tombstone, Set<IntList> firstKeys) {
     int lastIndex = Math.max(0, tombstone.characters().length() - 1);
     int[] last = tombstone.toRun().getKey(lastIndex);
     boolean endsWithSeparator =
@@ -79,7 +79,7 @@ final class GapWriter {
     TextContext context = new TextContext();
     context.addId(tombstone.id());
     context.addId(insertion);
-    return new TextGap(
+    return new PrunedRange(
         PackedIds.NONE,
         tombstone.key(),
         endsWithSeparator ? OrderKeys.getBoundAfter(last) : last,
@@ -89,18 +89,18 @@ final class GapWriter {
         context.toIds());
   }
 
-  private void writeGaps(List<TextGap> sorted) {
+  private void writeGaps(List<PrunedRange> sorted) {
     for (int start = 0, end; start < sorted.size(); start = end) {
-      TextGap gap = sorted.get(start);
+      PrunedRange gap = sorted.get(start);
       for (end = start + 1; end < sorted.size() && areAdjacent(gap, sorted.get(end)); end++) {
-        TextGap union = uniteGaps(gap, sorted.get(end));
+        PrunedRange union = uniteGaps(gap, sorted.get(end));
         if (coversKnownCopy(union, gap, sorted.get(end))) {
           break;
         }
         gap = hasSameContent(gap, union) ? gap : union; // A copy is removed without a rewrite.
       }
       if (gap.id() == PackedIds.NONE) {
-        for (TextGap replaced : sorted.subList(start, end)) {
+        for (PrunedRange replaced : sorted.subList(start, end)) {
           if (replaced.id() != PackedIds.NONE) {
             edit.removeEntry(family.id, replaced.id());
           }
@@ -108,25 +108,26 @@ final class GapWriter {
         long id = edit.createId();
         edit.insertEntry(
             family.id,
-            new TextGap(id, gap.first(), gap.last(), gap.firstInsertion(), limitContext(gap, id)));
+            new PrunedRange(
+                id, gap.first(), gap.last(), gap.firstInsertion(), limitContext(gap, id)));
       }
     }
   }
 
-  private static boolean hasSameContent(TextGap gap, TextGap union) {
+  private static boolean hasSameContent(PrunedRange gap, PrunedRange union) {
     return gap.firstInsertion() == union.firstInsertion()
         && Arrays.equals(gap.last(), union.last())
         && Arrays.equals(gap.context(), union.context());
   }
 
-  private boolean areAdjacent(TextGap first, TextGap second) {
+  private boolean areAdjacent(PrunedRange first, PrunedRange second) {
     return family.text.getRank(second.first(), edit.sites)
             <= family.text.getRankAfter(first.last(), edit.sites)
         && KeyRange.findOwner(family, EntryKind.TEXT_BOUNDARY, first.first(), edit.sites)
             == KeyRange.findOwner(family, EntryKind.TEXT_BOUNDARY, second.first(), edit.sites);
   }
 
-  private TextGap uniteGaps(TextGap first, TextGap second) {
+  private PrunedRange uniteGaps(PrunedRange first, PrunedRange second) {
     TextContext context = new TextContext();
     context.addIds(first.context());
     context.addIds(second.context());
@@ -140,7 +141,7 @@ final class GapWriter {
     boolean hasOneTypist =
         PackedIds.getSiteIndex(first.firstInsertion())
             == PackedIds.getSiteIndex(second.firstInsertion());
-    return new TextGap(
+    return new PrunedRange(
         PackedIds.NONE,
         first.first(),
         last,
@@ -152,7 +153,7 @@ final class GapWriter {
    * Returns whether {@code gap} would claim a copy that is stored, or that has a tombstone and is
    * in neither of its parts.
    */
-  private boolean coversKnownCopy(TextGap gap, TextGap first, TextGap second) {
+  private boolean coversKnownCopy(PrunedRange gap, PrunedRange first, PrunedRange second) {
     int from = family.text.getRank(gap.first(), edit.sites);
     int to = family.text.getRankAfter(gap.last(), edit.sites);
     for (Run run : family.text.slice(from, to).getRuns()) {
@@ -166,12 +167,12 @@ final class GapWriter {
             .anyMatch(each -> gap.covers(each.key(), each.id(), edit.sites));
   }
 
-  private boolean covers(TextGap gap, Entry.Tombstone tombstone) {
+  private boolean covers(PrunedRange gap, Entry.Tombstone tombstone) {
     return gap.coversAny(tombstone.toRun(), tombstone.copy(), edit.sites);
   }
 
   /** Keeps the sites that started last. The gap's own {@code id} then stands for the others. */
-  private long[] limitContext(TextGap gap, long id) {
+  private long[] limitContext(PrunedRange gap, long id) {
     if (!gap.isTruncated()) {
       return gap.context();
     }
@@ -182,7 +183,7 @@ final class GapWriter {
         .sorted(
             Comparator.comparingLong(
                 each -> -edit.sites.getStartTimestamp(PackedIds.getSiteIndex(each))))
-        .limit(TextGap.MAX_SITE_COUNT)
+        .limit(PrunedRange.MAX_SITE_COUNT)
         .forEach(context::addId);
     return context.toIds();
   }

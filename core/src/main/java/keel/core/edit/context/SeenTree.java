@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record SeenTree(EditContext edit) {
   /** A position between two children, of which a null one is an end of the list. */
-  public record Gap(Node parent, @Nullable Node previous, @Nullable Node next, ChildGap keys) {}
+  public record Gap(Node parent, @Nullable Node previous, @Nullable Node next, KeyInterval keys) {}
 
   private static final int[] MAX_KEY = {Integer.MAX_VALUE, 0, 1};
 
@@ -112,8 +112,8 @@ public record SeenTree(EditContext edit) {
     }
     int[] key = getPlacement(node).key();
     return isAfter
-        ? new Gap(gap.parent, node, gap.next, new ChildGap(key, gap.keys.right()))
-        : new Gap(gap.parent, gap.previous, node, new ChildGap(gap.keys.left(), key));
+        ? new Gap(gap.parent, node, gap.next, new KeyInterval(key, gap.keys.right()))
+        : new Gap(gap.parent, gap.previous, node, new KeyInterval(gap.keys.left(), key));
   }
 
   public Gap findLastGap(Node parent) {
@@ -147,7 +147,7 @@ public record SeenTree(EditContext edit) {
         }
       }
     }
-    return new Gap(parts.getFirst(), previous, next, new ChildGap(left, right));
+    return new Gap(parts.getFirst(), previous, next, new KeyInterval(left, right));
   }
 
   /** Returns the member in which the author saw the children of {@code member}. */

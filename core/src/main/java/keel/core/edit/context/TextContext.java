@@ -28,7 +28,7 @@ public final class TextContext {
         }
         case TEXT_GAP -> {
           addId(entry.id());
-          addIds(((Entry.TextGap) entry).context());
+          addIds(((Entry.PrunedRange) entry).context());
         }
         default -> {}
       }

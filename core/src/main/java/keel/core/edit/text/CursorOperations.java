@@ -203,8 +203,8 @@ public record CursorOperations(
     if (!isLatestOwnVersion(node, state) || !canRemove(state, splice.deleteCount())) {
       return null;
     }
-    Surroundings shown = TextLocation.ofOffset(edit.nodes, text, offset).getSurroundings();
-    return (isOutdated && !Surroundings.of(text, offset, offset).equals(shown))
+    WordContext shown = TextLocation.ofOffset(edit.nodes, text, offset).getSurroundings();
+    return (isOutdated && !WordContext.of(text, offset, offset).equals(shown))
             || (isRecent(head) && hasUnstoredConflict(node))
         ? state
         : null;
@@ -213,7 +213,7 @@ public record CursorOperations(
   private boolean needsOwnVersion(
       Node node, Operation.Splice splice, State state, boolean isOutdated) {
     TextLocation shown = TextLocation.ofOffset(edit.nodes, state.text(), state.offset());
-    Surroundings own = Surroundings.of(state.text(), state.offset(), state.offset());
+    WordContext own = WordContext.of(state.text(), state.offset(), state.offset());
     // Nobody reacts between two keys. But a join would hide all that is typed in the own version.
     boolean isInBurst =
         isRecent(state.head()) && shown.text().parts().size() == state.text().parts().size();
@@ -402,7 +402,7 @@ public record CursorOperations(
       marks.removeEmptyMarks(family, removed, changed);
     }
     Revision text = state.text().replaceFamilyText(family.id, changed, edit.sites);
-    Surroundings words = Surroundings.of(text, from, from + insert.length());
+    WordContext words = WordContext.of(text, from, from + insert.length());
     edit.inverses.add(
         new Inverse.RevertSplice(
             family.id,

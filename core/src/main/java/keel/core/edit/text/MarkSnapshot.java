@@ -169,7 +169,7 @@ public record MarkSnapshot(EditContext edit, Text text, List<Markup> marks) {
 
   /** An undo skips this empty splice if {@code word} has changed, and its marks with it. */
   public static Inverse.RevertSplice createGuard(NodeSource nodes, Node family, Text word) {
-    Surroundings words = SplicedRange.of(family, word, word, nodes.sites).findSurroundings(nodes);
+    WordContext words = SplicedRange.of(family, word, word, nodes.sites).findSurroundings(nodes);
     return new Inverse.RevertSplice(family.id, word, word, words.before(), words.after());
   }
 

@@ -94,8 +94,7 @@ final class SideRanges {
     int end = start.offset() + to - from;
     return end <= text.length()
             && text.subSequence(start.offset(), end).equals(revision.subSequence(from, to))
-            && Surroundings.of(text, start.offset(), end)
-                .equals(Surroundings.of(revision, from, to))
+            && WordContext.of(text, start.offset(), end).equals(WordContext.of(revision, from, to))
         ? new SideRanges(edit, text, start.offset(), end)
         : null;
   }

@@ -152,7 +152,7 @@ public final class SideWithdrawal {
         }
         case Entry.Markup _,
             Entry.MarkTombstone _,
-            Entry.TextGap _,
+            Entry.PrunedRange _,
             Entry.TextMerge _,
             Entry.TextSides _,
             Entry.Boundary _ ->

@@ -43,7 +43,7 @@ record SplicedRange(Node family, int[] first, int[] last, SiteTable sites) {
     Text removed = before.slice(first.oldIndex(), last.oldIndex() + last.deleteCount());
     Text inserted = family.text.slice(first.newIndex(), last.newIndex() + last.insertCount());
     SplicedRange range = of(family, removed, inserted, nodes.sites);
-    Surroundings words = range.findSurroundings(nodes);
+    WordContext words = range.findSurroundings(nodes);
     return new Inverse.RevertSplice(
         family.id,
         removed,
@@ -59,7 +59,7 @@ record SplicedRange(Node family, int[] first, int[] last, SiteTable sites) {
    * in and beside the range, which replaced {@code removed}. New characters get their marks only
    * after a splice.
    */
-  int hashNumberMarks(Surroundings words, Text removed) {
+  int hashNumberMarks(WordContext words, Text removed) {
     int start = getStart();
     int end = getEnd();
     int from =
@@ -175,11 +175,11 @@ record SplicedRange(Node family, int[] first, int[] last, SiteTable sites) {
         SentenceContext.readAfter(end.text(), end.offset()));
   }
 
-  Surroundings findSurroundings(NodeSource nodes) {
+  WordContext findSurroundings(NodeSource nodes) {
     TextLocation start = locateStart(nodes);
     TextLocation end = locateEnd(nodes);
-    return new Surroundings(
-        Surroundings.readBefore(start.text(), start.offset()),
-        Surroundings.readAfter(end.text(), end.offset()));
+    return new WordContext(
+        WordContext.readBefore(start.text(), start.offset()),
+        WordContext.readAfter(end.text(), end.offset()));
   }
 }

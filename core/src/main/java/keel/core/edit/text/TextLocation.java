@@ -56,18 +56,18 @@ public record TextLocation(Revision text, int offset) {
    *
    * @param previous the paragraph before it, or null if it is not a paragraph of its own
    */
-  public static Surroundings findSurroundingsOfBreak(
+  public static WordContext findSurroundingsOfBreak(
       NodeSource nodes, @Nullable Node previous, Node member) {
-    Surroundings own = ofStart(nodes, member).getSurroundings();
+    WordContext own = ofStart(nodes, member).getSurroundings();
     if (previous == null) {
       return own;
     }
     Revision text = Revision.of(NodeText.of(nodes, previous));
-    return new Surroundings(
+    return new WordContext(
         new TextLocation(text, text.length()).getSurroundings().before(), own.after());
   }
 
-  Surroundings getSurroundings() {
-    return Surroundings.of(text, offset, offset);
+  WordContext getSurroundings() {
+    return WordContext.of(text, offset, offset);
   }
 }

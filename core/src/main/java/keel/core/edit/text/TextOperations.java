@@ -68,7 +68,7 @@ public final class TextOperations {
   }
 
   /** Returns the words at {@code offset} of {@code revision}, after this edit's splices of it. */
-  private Surroundings findSeenWords(Revision revision, @Nullable String revisionName, int offset) {
+  private WordContext findSeenWords(Revision revision, @Nullable String revisionName, int offset) {
     Revision seen = revision;
     for (Revision.Part part : revision.parts()) {
       Text text = clientTexts.get(new ClientView(revisionName, part.family()));
@@ -80,7 +80,7 @@ public final class TextOperations {
     int seenOffset =
         part.offset()
             + (left == null ? 0 : part.familyText().getRankAfter(left, edit.sites) - part.start());
-    return Surroundings.of(seen, seenOffset, seenOffset);
+    return WordContext.of(seen, seenOffset, seenOffset);
   }
 
   /** Gives the next insertion the next ids, by which a client recognizes its characters. */

@@ -237,15 +237,15 @@ public final class TextReverter {
       if (storesMerge) {
         edit.texts.openText(member);
       }
-      Surroundings words = findSurroundingsOfStart(member);
+      WordContext words = findSurroundingsOfStart(member);
       edit.inverses.add(new Inverse.RevertBreak(member.id, words.before(), words.after(), steps));
     }
   }
 
   public void revertBreak(Node member, Inverse.RevertBreak change, Consumer<Inverse> applier) {
     edit.texts.openText(member);
-    Surroundings words = findSurroundingsOfStart(member);
-    Surroundings earlier = new Surroundings(change.before(), change.after());
+    WordContext words = findSurroundingsOfStart(member);
+    WordContext earlier = new WordContext(change.before(), change.after());
     if (!reverted.isEmpty()
         && Words.isInsideWord(words.before() + words.after(), words.before().length())
         && Joins.isDeletedAfterJoin(edit.nodes, member)) {
@@ -309,7 +309,7 @@ public final class TextReverter {
     }
   }
 
-  private Surroundings findSurroundingsOfStart(Node member) {
+  private WordContext findSurroundingsOfStart(Node member) {
     Node previous = null;
     if (member.state == NodeState.LIVE) {
       previous = new ChildKeys(edit).findPreviousSibling(member);
@@ -349,8 +349,8 @@ public final class TextReverter {
       return false;
     }
 
-    Surroundings earlier = new Surroundings(splice.before(), splice.after());
-    Surroundings words = range.findSurroundings(edit.nodes);
+    WordContext earlier = new WordContext(splice.before(), splice.after());
+    WordContext words = range.findSurroundings(edit.nodes);
     // After a skipped step, changed words may be the replacement of the text that was skipped.
     return hasSkippedStepInParagraph(range)
         ? words.equals(earlier)
@@ -362,14 +362,14 @@ public final class TextReverter {
     if (splice.markHash() == 0 || splice.before() == null || splice.after() == null) {
       return false;
     }
-    Surroundings words = range.findSurroundings(edit.nodes);
+    WordContext words = range.findSurroundings(edit.nodes);
     return splice.markHash() != range.hashNumberMarks(words, splice.removed())
-        && words.hasEdgeWordsOf(new Surroundings(splice.before(), splice.after()))
+        && words.hasEdgeWordsOf(new WordContext(splice.before(), splice.after()))
         && Stream.of(splice.inserted(), splice.removed())
             .anyMatch(text -> extendsWord(text.getCharacters(), words));
   }
 
-  private static boolean extendsWord(String characters, Surroundings words) {
+  private static boolean extendsWord(String characters, WordContext words) {
     return Words.isInsideWord(words.before() + characters, words.before().length())
         || Words.isInsideWord(characters + words.after(), characters.length());
   }

@@ -17,10 +17,10 @@ import keel.core.conflict.Regroupings;
 import keel.core.conflict.TextEnds;
 import keel.core.conflict.UndoneMoves;
 import keel.core.conflict.UnseenCrossings;
-import keel.core.edit.context.ChildGap;
 import keel.core.edit.context.ChildKeys;
 import keel.core.edit.context.CrossedGaps;
 import keel.core.edit.context.EditContext;
+import keel.core.edit.context.KeyInterval;
 import keel.core.edit.context.SeenTree;
 import keel.core.state.Entry;
 import keel.core.state.Entry.Crossing.Cause;
@@ -48,7 +48,7 @@ record Crossings(EditContext edit) {
       return;
     }
     for (SeenTree.Gap gap : path.gaps()) {
-      ChildGap keys = gap.keys();
+      KeyInterval keys = gap.keys();
       boolean isLast = gap.equals(path.gaps().getLast());
       KeyRange range =
           new KeyRange(
@@ -97,7 +97,7 @@ record Crossings(EditContext edit) {
    * The text of the first {@code child} has passed all earlier keys into that of {@code parent}.
    */
   void recordJoinToParent(Node parent, Node child) {
-    int[] start = ChildGap.before(edit.nodes, parent, 0, PackedIds.NONE).left();
+    int[] start = KeyInterval.before(edit.nodes, parent, 0, PackedIds.NONE).left();
     insertCrossings(
         parent, false, child, Cause.TEXT_JOIN, List.of(new KeyRange(start, child.placement.key())));
   }

@@ -13,10 +13,10 @@ import keel.core.conflict.Displacement;
 import keel.core.conflict.JoinedChildren;
 import keel.core.conflict.Regroupings;
 import keel.core.conflict.RestoredChildPosition;
-import keel.core.edit.context.ChildGap;
 import keel.core.edit.context.ChildKeys;
 import keel.core.edit.context.CrossedGaps;
 import keel.core.edit.context.EditContext;
+import keel.core.edit.context.KeyInterval;
 import keel.core.history.FormatOneSplits;
 import keel.core.paragraph.NodeText;
 import keel.core.state.Entry;
@@ -357,8 +357,8 @@ public final class MoveOperations {
       return true;
     }
     Node parent = nodes.getOwner(node.placement);
-    ChildGap gap =
-        ChildGap.before(nodes, parent, ChildLists.findChild(nodes, parent, node.id), node.id);
+    KeyInterval gap =
+        KeyInterval.before(nodes, parent, ChildLists.findChild(nodes, parent, node.id), node.id);
     return edit.keys.isOrdered(gap.left(), formerKey)
         && edit.keys.isOrdered(formerKey, gap.right())
         && Placements.hasPosition(node, node.placement.withKey(formerKey));

@@ -18,9 +18,9 @@ import keel.core.conflict.AttributeScopes;
 import keel.core.conflict.SeparatedInserts;
 import keel.core.edit.context.Arguments;
 import keel.core.edit.context.BoundaryCopies;
-import keel.core.edit.context.ChildGap;
 import keel.core.edit.context.ChildKeys;
 import keel.core.edit.context.EditContext;
+import keel.core.edit.context.KeyInterval;
 import keel.core.edit.context.TextCursor;
 import keel.core.history.FormatOneSplits;
 import keel.core.paragraph.NodeText;
@@ -368,7 +368,7 @@ public final class SplitOperations {
     if (!isAdjacent && owner.id != host.id) {
       Node parent = nodes.getOwner(host.placement);
       int index = ChildLists.findChild(nodes, parent, host.id) + 1;
-      ChildGap gap = keys.findGap(parent, index, part.id);
+      KeyInterval gap = keys.findGap(parent, index, part.id);
       // As a derived key does, it precedes what others insert after the host.
       int[] anchored =
           createAnchoredKey(
@@ -469,8 +469,8 @@ public final class SplitOperations {
    */
   private boolean isNextPosition(Node host, long family, int[] key) {
     Node parent = nodes.getOwner(host.placement);
-    ChildGap gap =
-        ChildGap.before(
+    KeyInterval gap =
+        KeyInterval.before(
             nodes, parent, ChildLists.findChild(nodes, parent, host.id) + 1, PackedIds.NONE);
     return family == host.placement.family()
         && edit.keys.isOrdered(gap.left(), key)

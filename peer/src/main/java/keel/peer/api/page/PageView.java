@@ -10,7 +10,7 @@ import keel.core.DocumentView;
 import keel.core.Id;
 import keel.core.NodeState;
 import keel.core.NodeView;
-import keel.core.document.TextComposition;
+import keel.core.document.TextProvenance;
 import keel.core.view.CachingView;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +25,7 @@ final class PageView extends CachingView {
   /** The most rows that a window is extended by, to reach the start of a row span. */
   private static final int MAX_EXTENSION_COUNT = 1000;
 
-  final TextComposition composition = new TextComposition(this);
+  final TextProvenance composition = new TextProvenance(this);
 
   private final Map<Id, Integer> requestedStarts;
   private final int windowSize;

@@ -18,7 +18,7 @@ import keel.core.InvalidOperationException;
 import keel.core.NodeState;
 import keel.core.NodeView;
 import keel.core.document.Document;
-import keel.core.document.TextComposition.CharacterRun;
+import keel.core.document.TextProvenance.CharacterRun;
 import keel.core.table.Grid;
 import keel.core.table.command.TablePlanner;
 import keel.formats.json.Json;

@@ -14,7 +14,7 @@ import keel.core.NodePlanner;
 import keel.core.Operation;
 import keel.core.document.Document;
 import keel.core.document.DocumentSnapshot;
-import keel.core.document.TextComposition;
+import keel.core.document.TextProvenance;
 import keel.core.history.NodeHistory;
 import keel.core.history.NodeVersion;
 import keel.core.history.NodeVersion.Change;
@@ -71,7 +71,7 @@ public final class RecoveryResource {
     Document document = context.replica().getDocument();
     Id node = RequestIds.parseNodeId(exchange.getPathParameter(), document.getRootId());
     // The plan also names the revisions of the parts that have been split off, so they are issued.
-    new TextComposition(new CachingView(document))
+    new TextProvenance(new CachingView(document))
         .listRelatedTextNodes(node)
         .forEach(document::getRevision);
     String revision = document.getRevision(node);

@@ -14,11 +14,11 @@ import keel.replication.wire.Tuning;
  * parents wait for random times, so that the first has passed it on through the tree before most
  * others start.
  */
-final class CrewDelay {
+final class UploadDelay {
   /** The expected number of parents that have started doubles in this time. */
   private static final long DOUBLING_MILLIS = 350;
 
-  private CrewDelay() {}
+  private UploadDelay() {}
 
   /** Returns the same delay for each call on one link, and 0 for one site or a fast link. */
   static long computeMillis(Context context, Connection source, EditRange backlog) {

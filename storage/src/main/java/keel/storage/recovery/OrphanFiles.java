@@ -21,14 +21,14 @@ import keel.storage.log.LogMirror;
  * <p>The names show whether that may have happened. Only then does a {@link HistorySelection} read
  * the archive.
  */
-public final class StrayFiles {
+public final class OrphanFiles {
   public static final String PROBLEM = "the directory holds files of two copies of it";
 
   private final Disk disk;
   private final int deviceId;
   private final Checkpoint checkpoint;
 
-  private StrayFiles(Disk disk, int deviceId, Checkpoint checkpoint) {
+  private OrphanFiles(Disk disk, int deviceId, Checkpoint checkpoint) {
     this.disk = disk;
     this.deviceId = deviceId;
     this.checkpoint = checkpoint;
@@ -40,13 +40,13 @@ public final class StrayFiles {
    */
   public static List<Numbered> findFiles(Disk disk, int deviceId, Checkpoint checkpoint)
       throws IOException {
-    return new StrayFiles(disk, deviceId, checkpoint).collectFiles(false);
+    return new OrphanFiles(disk, deviceId, checkpoint).collectFiles(false);
   }
 
   /** As {@link #findFiles}, for a directory that is already known to be mixed. */
   public static List<Numbered> listFiles(Disk disk, int deviceId, Checkpoint checkpoint)
       throws IOException {
-    return new StrayFiles(disk, deviceId, checkpoint).collectFiles(true);
+    return new OrphanFiles(disk, deviceId, checkpoint).collectFiles(true);
   }
 
   /** Fails with {@code CORRUPT} if there is a stray file. */

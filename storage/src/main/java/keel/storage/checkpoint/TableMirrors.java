@@ -14,7 +14,7 @@ import keel.storage.table.RecordTable;
  * join. No replay can rebuild such a table, and every later edit depends on it. One worker at a
  * time.
  */
-public record TableSpares(Disk disk) {
+public record TableMirrors(Disk disk) {
   private static final String SUFFIX = "spare";
 
   public static String getSpareName(String tableName) {
@@ -30,7 +30,7 @@ public record TableSpares(Disk disk) {
   }
 
   public List<String> listNames() throws IOException {
-    return disk.listFiles().stream().filter(TableSpares::isSpareName).toList();
+    return disk.listFiles().stream().filter(TableMirrors::isSpareName).toList();
   }
 
   /** Copies those of {@code tables} that lack a spare. A failed copy is left out. */

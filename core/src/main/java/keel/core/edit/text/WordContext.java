@@ -7,12 +7,12 @@ import keel.core.text.Words;
  * The text on each side of a range: the rest of the word at its edge, and the next word. An undo
  * compares these with what its edit left, so that it gives only words that their author has seen.
  */
-public record Surroundings(String before, String after) {
+public record WordContext(String before, String after) {
   /** Bounds the size of an inverse in a text without spaces. */
   private static final int MAX_LENGTH = 64;
 
-  static Surroundings of(CharSequence text, int from, int to) {
-    return new Surroundings(readBefore(text, from), readAfter(text, to));
+  static WordContext of(CharSequence text, int from, int to) {
+    return new WordContext(readBefore(text, from), readAfter(text, to));
   }
 
   static String readBefore(CharSequence text, int offset) {
@@ -38,13 +38,13 @@ public record Surroundings(String before, String after) {
     return window.substring(0, Words.findEnd(window, start));
   }
 
-  boolean hasEdgeWordsOf(Surroundings other) {
+  boolean hasEdgeWordsOf(WordContext other) {
     return getEdgeWord(reverse(before)).equals(getEdgeWord(reverse(other.before)))
         && getEdgeWord(after).equals(getEdgeWord(other.after));
   }
 
   /** Returns whether no word spans this point, or else the word that spanned {@code earlier}. */
-  boolean keepsWordOf(Surroundings earlier) {
+  boolean keepsWordOf(WordContext earlier) {
     String left = getEdgeWord(reverse(before));
     String right = getEdgeWord(after);
     return left.isEmpty()
@@ -56,7 +56,7 @@ public record Surroundings(String before, String after) {
   /**
    * Returns whether no number adjoins a word across this point, unless it did at {@code earlier}.
    */
-  boolean keepsQuantityOf(Surroundings earlier) {
+  boolean keepsQuantityOf(WordContext earlier) {
     String left = getFirstWord(reverse(before));
     String right = getFirstWord(after);
     return left.isEmpty()
@@ -70,12 +70,12 @@ public record Surroundings(String before, String after) {
    * Returns whether replacing {@code current} here by {@code restored} gives no other word, and no
    * other number with its neighbour, than it would have given between {@code earlier}.
    */
-  boolean allowsReplacement(String current, String restored, Surroundings earlier) {
+  boolean allowsReplacement(String current, String restored, WordContext earlier) {
     return allowsAtEnd(current, restored, earlier)
         && mirror().allowsAtEnd(reverse(current), reverse(restored), earlier.mirror());
   }
 
-  private boolean allowsAtEnd(String current, String restored, Surroundings earlier) {
+  private boolean allowsAtEnd(String current, String restored, WordContext earlier) {
     if (after.equals(earlier.after)) {
       return true;
     }
@@ -93,8 +93,8 @@ public record Surroundings(String before, String after) {
         || !Words.hasDigit(own + neighbor);
   }
 
-  private Surroundings mirror() {
-    return new Surroundings(reverse(after), reverse(before));
+  private WordContext mirror() {
+    return new WordContext(reverse(after), reverse(before));
   }
 
   private static boolean endsInWord(String text) {

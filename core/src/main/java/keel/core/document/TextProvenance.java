@@ -21,7 +21,7 @@ import keel.core.view.StateView;
  * Tells which characters and which nodes make up the text that a node shows, so that an editor can
  * follow a position through splits and joins. It belongs to the thread of its view.
  */
-public final class TextComposition {
+public final class TextProvenance {
   /**
    * The identities of consecutive characters, equal on every peer and after any edit or restart.
    *
@@ -35,7 +35,7 @@ public final class TextComposition {
   private final NodeSource nodes;
   private final SiteTable sites;
 
-  public TextComposition(CachingView view) {
+  public TextProvenance(CachingView view) {
     this.view = view;
     nodes = view.getNodes();
     sites = view.header.sites;
