@@ -138,3 +138,21 @@ A model that wrote none of these changes read them, and ran only `CompositionTes
 
 Its set-up looks for the side "new ring", which is now "new ring " with the space that the deletion had also removed. With white space trimmed in that lookup, and the same assertion, it passes 3 of 3 runs.
 A model that did not change the sides checked this.
+
+## From `5ec4059b` to `46d93ed6`
+
+A model that wrote none of these changes read them, and ran no test. No planted-bug patch changed, and all apply.
+
+| Test | Verdict |
+| --- | --- |
+| `SitesTest.uploadSurvivesTheResetOfItsSubflows`, new in `615a2f60` | **Weaker.** `258bf1be` raised its round trip from 80 to 160 ms, which is justified: a peer without a near neighbour now dials subflows only from 150 ms. `0b8d4e1a` then raised its timeout from 5,000 to 6,450 ms. That is the target of 1.5 times the bytes' own 4.3 s, but nothing shows that 5,000 ms was wrong. The other assertions are unchanged. |
+| `InheritedTargetOrderTest`, new in `962c6dc5` | **Slightly weaker.** `56dc0dcd` added cases, and replaced both exact trees by their ends. The second no longer checks the position of `n`. |
+| The simulator's fault `SITES` | As strict in its limits, checks and required branches, and the sites stay during the final convergence. The added draw shifts later ones, so the 600 seeds are other scenarios than before. None was pinned as a regression, but the earlier scenarios no longer run. |
+| `JoinTest`, `FakeReplica` | Stricter: an expected failure passes unchanged. A renamed test keeps its timing and exact chunk count, but no longer implies that the source is kept, since a reused chunk is not counted. `TransferTest` measures the reuse with real tables. |
+| `RepairTest` | As strict. A join no longer sends a segment's header and footer, so the flipped bit is now in a block. The backup must refuse it too. |
+| `StateCacheTest` | As strict. One refused date is 1 ms earlier, since the present state now answers the later one without history. |
+| `UsageTest`, `EditApiTest` | As strict. `pdf` is now valid, so the unknown format is `rtf`. |
+| `HealAuditor`, `FaultRunTest` | As strict up to 150 peers, with the same seed and order of faults. Beyond that, the other peers hash their own exports, which trusts their digest endpoint. |
+| `two-typists.ts` | As strict. Its peers now have links that a test can pause. |
+| `random-typists.spec.ts` | As strict for its earlier seeds, each of which now has one fixed order of site ids instead of a random one. Three new seeds are expected failures. |
+| `KnownTreeFaultsTest`, `EditDifferenceTest`, `BlockPipelineTest`, `undo.spec.ts` | Stricter: three expected failures pass unchanged, and the others have more cases. |
