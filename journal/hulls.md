@@ -26,7 +26,7 @@ No merge rule, stored format or protocol could change.
 - Clearing a mark removed the attribute. A removal loses against a concurrent value without a conflict, so a hull could silently lose the step. It now sets the empty string, and a condition in conflict excludes nothing.
 - In a Word file from Pandoc, "WARNING: …" under a step was a list item. The import kept it as text, and the filter dropped it with the step. The random test had only nodes of the type `warning`, so only a run from the Word file to the PDF showed it.
   The filter now knows the import's signal words in any paragraph.
-- A tester (a model) tried 14 Word layouts of a warning after a marked step. Four kept the WARNING box and lost hazard text: a cell beside it, a row below it, bullets after a colon, and a second paragraph. A plain paragraph was lost too.
+- An independent check by a model tried 14 Word layouts of a warning after a marked step. Four kept the WARNING box and lost hazard text: a cell beside it, a row below it, bullets after a colon, and a second paragraph. A plain paragraph was lost too.
   There were two causes. The [import](word-import.md) put unindented content into the previous step, and the filter took the signal paragraph for the whole warning.
   `WarningParts` now keeps a whole table with a warning, and what an open-ended warning may introduce. All 14 keep their text.
   The cost: one caution in a torque table keeps the rows of other hulls, each with its condition. Keeping only the warning's row was rejected, since its text may be in the next.

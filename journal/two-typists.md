@@ -2,7 +2,7 @@
 
 ## Problem
 
-An independent tester (a model) pressed End and Enter beside a live typist, and "1250 Nm" became "12" and "M850 Nm". A join, and a key before the reply
+In an independent check, a model pressed End and Enter beside a live typist, and "1250 Nm" became "12" and "M850 Nm". A join, and a key before the reply
 to Enter, also hid text. `random-typists.spec.ts` was written for this kind of fault, and failed on 4 of its first 6 seeds.
 
 ## Causes and fixes
