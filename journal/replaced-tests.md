@@ -145,8 +145,8 @@ A model that wrote none of these changes read them, and ran no test. No planted-
 
 | Test | Verdict |
 | --- | --- |
-| `SitesTest.uploadSurvivesTheResetOfItsSubflows`, new in `615a2f60` | **Weaker.** `258bf1be` raised its round trip from 80 to 160 ms, which is justified: a peer without a near neighbour now dials subflows only from 150 ms. `0b8d4e1a` then raised its timeout from 5,000 to 6,450 ms. That is the target of 1.5 times the bytes' own 4.3 s, but nothing shows that 5,000 ms was wrong. The other assertions are unchanged. |
-| `InheritedTargetOrderTest`, new in `962c6dc5` | **Slightly weaker.** `56dc0dcd` added cases, and replaced both exact trees by their ends. The second no longer checks the position of `n`. |
+| `SitesTest.uploadSurvivesTheResetOfItsSubflows`, new in `615a2f60` | **Weaker.** `258bf1be` raised its round trip from 80 to 160 ms, which is justified: a peer without a near neighbour now dials subflows only from 150 ms. `0b8d4e1a` then raised its timeout from 5,000 to 6,450 ms. That is the target of 1.5 times the bytes' own 4.3 s, but nothing shows that 5,000 ms was wrong. The other assertions are unchanged. The limit of 5,000 ms still fails, and is now kept as an expected failure. |
+| `InheritedTargetOrderTest`, new in `962c6dc5` | **Slightly weaker.** `56dc0dcd` added cases, and replaced both exact trees by their ends. The second no longer checked the position of `n`; it now requires the index to which `n` was moved. |
 | The simulator's fault `SITES` | As strict in its limits, checks and required branches, and the sites stay during the final convergence. The added draw shifts later ones, so the 600 seeds are other scenarios than before. None was pinned as a regression, but the earlier scenarios no longer run. |
 | `JoinTest`, `FakeReplica` | Stricter: an expected failure passes unchanged. A renamed test keeps its timing and exact chunk count, but no longer implies that the source is kept, since a reused chunk is not counted. `TransferTest` measures the reuse with real tables. |
 | `RepairTest` | As strict. A join no longer sends a segment's header and footer, so the flipped bit is now in a block. The backup must refuse it too. |

@@ -72,6 +72,7 @@ class InheritedTargetOrderTest {
     Peer.synchronize(peers);
     for (Peer peer : peers) {
       assertThat(peer.renderTree()).endsWith("Q(b'b '))");
+      assertThat(peer.document.getChildren(peer.getId("R")).get(1)).isEqualTo(peer.getId("n"));
       assertThat(peer.describeConflicts()).noneMatch(name -> name.startsWith("changed_order"));
     }
   }

@@ -14,6 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each byte must cross the link between two sites about once, in virtual time. */
 class SitesTest {
@@ -149,6 +150,17 @@ class SitesTest {
 
   @Test
   void uploadSurvivesTheResetOfItsSubflows() {
+    // 1.5 times the time that the remaining 4.3 MB need.
+    resetSubflowsOfAnUpload(6450);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void resetOfItsSubflowsHardlyDelaysAnUpload() {
+    resetSubflowsOfAnUpload(5000);
+  }
+
+  private static void resetSubflowsOfAnUpload(long timeoutMillis) {
     SimulatedSites sites = new SimulatedSites(1, 1, 1, new AccessLink(8, 160));
     SimulatedPeer receiver = sites.cluster.peers.getLast();
     sites.cluster.peers.getFirst().makeEdit(5_000_000, 5_000_000);
@@ -161,8 +173,7 @@ class SitesTest {
     sites.network.runFor(500);
     links.subList(6, 9).forEach(SimulatedLink::reset);
 
-    // 1.5 times the time that the remaining 4.3 MB need.
-    sites.network.runUntil(sites.cluster::hasConverged, 6450);
+    sites.network.runUntil(sites.cluster::hasConverged, timeoutMillis);
     assertThat(receiver.listOpenLinks()).containsExactly(links.getFirst());
     assertThat(sites.cluster.listWarnings()).isEmpty();
   }
