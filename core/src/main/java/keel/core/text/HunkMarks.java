@@ -1,5 +1,7 @@
 package keel.core.text;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -102,12 +104,18 @@ record HunkMarks(List<Cell> hunk, Heads heads, SiteTable sites) {
    * them.
    */
   void addHiddenMarks(Node family, Branch branch, List<Entry.Markup> marks) {
+    LongSet hiddenAuthors = null;
     for (Entry.TextSides entry : heads.listDisputedSides(family)) {
       for (HiddenSide side : entry.sides()) {
         if (side.marks().isEmpty()
             || heads.getChange(family, entry.winner()).isSeenBy(branch.head())
-            || !heads.getChange(family, side.author()).isSeenBy(branch.head())
-            || isHiddenIn(family, side, branch)) {
+            || !heads.getChange(family, side.author()).isSeenBy(branch.head())) {
+          continue;
+        }
+        if (hiddenAuthors == null) {
+          hiddenAuthors = findHiddenAuthors(family, branch);
+        }
+        if (hiddenAuthors.contains(side.author())) {
           continue;
         }
         for (Mark mark : side.marks()) {
@@ -132,11 +140,15 @@ record HunkMarks(List<Cell> hunk, Heads heads, SiteTable sites) {
     }
   }
 
-  /** Returns whether {@code branch} has seen any entry that hides {@code side}. */
-  private boolean isHiddenIn(Node family, HiddenSide side, Branch branch) {
-    return family.<Entry.TextSides>getList(EntryKind.TEXT_SIDE).stream()
-        .filter(entry -> entry.sides().stream().anyMatch(other -> other.author() == side.author()))
-        .anyMatch(entry -> heads.getChange(family, entry.id()).isSeenBy(branch.head()));
+  /** Returns the authors of the sides that an entry hides which {@code branch} has seen. */
+  private LongSet findHiddenAuthors(Node family, Branch branch) {
+    LongSet authors = new LongOpenHashSet();
+    for (Entry.TextSides entry : family.<Entry.TextSides>getList(EntryKind.TEXT_SIDE)) {
+      if (heads.getChange(family, entry.id()).isSeenBy(branch.head())) {
+        entry.sides().forEach(side -> authors.add(side.author()));
+      }
+    }
+    return authors;
   }
 
   private static int @Nullable [] findKey(Node family, HiddenSide side, int offset) {
