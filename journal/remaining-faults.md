@@ -13,7 +13,7 @@ replayed 14 checker seeds; the other verdicts rest on the tests' source and the 
 
 | Fault | Why it may not stay | Smallest remedy |
 | --- | --- | --- |
-| Two typists in one paragraph: about 2% of new seeds had a fused, divided or doubled word outside a conflict | [Seed 539 is open](two-typists.md#a-fixed-order-of-the-site-ids). The last series had 0 in 40 seeds with undo and 1 in 40 without. Seed 422 is untraced. | Treat a word that arrives behind a caret at the text's end as a junction, also after an erasure; then several hundred new seeds. |
+| Two typists in one paragraph: about 2% of new seeds had a fused, divided or doubled word outside a conflict | The last series had 0 in 40 seeds with undo and 1 in 40 without. [That seed, 539, is fixed](two-typists.md#a-caret-behind-an-erased-typing-error), but no new seeds were run afterwards, and no long series has been clean. In [seed 422](two-typists.md#seed-422), an undo deletes a paragraph in which the colleague types; a banner says so. | Several hundred new seeds, and a fix for each cause. For seed 422, an undo of text should keep the paragraph that the text restored. |
 
 `structure` 300044182, in which a restored part passed an insert, [now lists a `changed_order`](intention-runs-tree.md#the-two-silent-seeds).
 [`hot_paragraph`](intention-runs-sides.md) has five doubled tokens in 100,000 histories. Each is a listed side that someone then chooses.

@@ -145,8 +145,8 @@ Of the seeds in the table, only 472 and 264 were run again, and passed.
 | 460 to 485, interrupted | All but the first row | 1 and 0 of 24 | 1 and 1 of 26 |
 | 500 to 539 | All | 2 and 0 of 40 | 0 and 1 of 40 |
 
-In seed 422, a page showed the paragraph "ABdN " for 30 s, and its peer's export lacked it. It may have been a deleted paragraph that held the caret. One repeat passed, and the failure had no trace, which the test now prints.
-Seed 539 without undo is the silent failure of the last series, and is open (4 of 4 repeats, in both orders). End sets the caret behind the colleague's typing error, the only character.
+In seed 422, a page showed the paragraph "ABdN " for 30 s, and its peer's export lacked it. It was [a deleted paragraph that held the caret](#seed-422).
+Seed 539 without undo is the silent failure of the last series, and was [fixed later](#a-caret-behind-an-erased-typing-error) (it failed 4 of 4 repeats, in both orders). End sets the caret behind the colleague's typing error, the only character.
 Its erasure leaves the caret at offset 0, and the colleague's word arrives behind it. No junction is recorded, so the appended words precede that word, and the last is fused with it.
 One silent failure in 80 runs does not show that the rate has fallen.
 
@@ -155,6 +155,34 @@ One silent failure in 80 runs does not show that the rate has fallen.
 - **Refusing every undo beside a live typist** was not built. The user's next word would extend the one that stayed, and most such undos are right.
 
 Among the listed failures that remain, an undo or an erasure crosses the colleague's keys (417, 418, 435), or a first key joins an unfinished word that its author then moves or erases (462, 479).
+
+## A caret behind an erased typing error
+
+In seed 539, one read replaced the colleague's "X" by "A". The caret had lost its left character, so `skipContinuedWord` did not apply, and the change was no insertion, so the run had no contested origin.
+A caret that ended its text behind a colleague's recent, now deleted character moves behind the word that replaces it (`findRetypedWordEnd`). From there it follows that word, as it would without the typing error.
+
+| Option | Result |
+| --- | --- |
+| Record a junction | Not built: the words would be whole, but those typed after End would precede the colleague's. |
+| Move the caret only if one read has the deletion and the new word | Seed 539 passed. With two reads and a pause of 1.5 s, "125" and " 48" still gave " 48125". |
+| Also keep the deleted character in the run (`deletedEndKey`) | " 48 125": `renewAnchor` took the move from offset 0 for a join, and kept the old anchor. |
+| **Also create a new anchor, as for a revealed key** | Chosen: "125 48" with one read and with two. |
+
+`junctions.spec.ts` has both cases, and each gave " 48125" before its part of the fix. The default seeds and seed 539 give their expected results in both orders of the site ids.
+No new seeds were run, so the rate of silent failures is not known to have fallen. The fix does not cover a caret inside a text, or a paragraph with a conflict.
+
+## Seed 422
+
+With undo, it failed 4 of 6 runs in one order of the site ids and 4 of 5 in the other, after the fix above. Two single repeats before that fix passed; the first failure had the same text, "ABdN ".
+
+1. Ann presses Enter, Ben puts his caret in the empty paragraph, and Ann's undo deletes it.
+2. Ben types "BdN ". Its first key restores the paragraph.
+3. Ben undoes that typing, while Ann types "A" at its start.
+
+Ann's page then shows "ABdN " under the banner that says that Ben deleted the paragraph, and the export lacks it. The page is therefore not stale: the test's wait allows only an empty deleted paragraph.
+The page counted two conflicts in all 8 failures; whether one of them lists this deletion was not checked.
+Ben's undo evidently also reverts the restoration. The likely difference between runs is whether Ann's key is saved before her peer has that undo; that was not traced.
+It is not fixed. It has no expected-failure test, because the seed does not fail in every run.
 
 ## Open
 

@@ -134,3 +134,27 @@ test("overtyping a word adds no digits to a colleague's number behind it", async
 
   await expectTexts(ann.page, ["Set 678 125"]);
 });
+
+for (const readCount of [1, 2]) {
+  test(`a caret follows the word that replaces a colleague's typing error (read count ${readCount})`, async ({
+    openRemoteTypists,
+  }) => {
+    const [ann, bo] = await openRemoteTypists("Stop.");
+    await ann.selectText("Stop.|");
+    await ann.typeText("\nX");
+    await bo.selectText("X|");
+    await ann.selectText("|X", "X|");
+    if (readCount === 2) {
+      await ann.page.keyboard.press("Backspace");
+      await ann.waitUntilSynchronized();
+    }
+    await ann.typeText("125");
+    // After more than 1,000 ms, Bo's first key applies to the text that his page shows.
+    await bo.page.clock.setFixedTime((await bo.page.evaluate(() => Date.now())) + 1500);
+
+    await bo.typeText(" 48");
+
+    await ann.expectExport("para:Stop.", "para:125 48");
+    expect(await ann.listSides()).toEqual([]);
+  });
+}

@@ -50,14 +50,13 @@ const cases = listSeeds("1-6").flatMap((seed) =>
 );
 /** Undo seeds that show a word fused (106) or unfinished (138). See known-issues.md. */
 const KNOWN_FAULT_SEEDS = [106, 138];
-/** Without undo, it shows a fused word and no conflict. See known-issues.md. */
-const UNLISTED_FAULT_SEED = 539;
 // Seed 38 undoes an Enter at a caret behind which the colleague has started a word.
 // In seed 367, Backspace in a hidden word follows a key that the colleague typed after Enter.
 // In seed 472, Enter follows a word that a conflict has hidden until its last key.
+// In seed 539, End sets the caret behind a typing error, which the colleague then replaces.
 if (!process.env.KEEL_SEEDS) {
   for (const seed of [38, 367, ...KNOWN_FAULT_SEEDS]) cases.push({ seed, usesUndo: true });
-  for (const seed of [472, UNLISTED_FAULT_SEED]) cases.push({ seed, usesUndo: false });
+  for (const seed of [472, 539]) cases.push({ seed, usesUndo: false });
 }
 
 for (const { seed, usesUndo } of cases) {
@@ -152,7 +151,6 @@ for (const { seed, usesUndo } of cases) {
       ).toEqual({ unlisted: [], unrecoverable: [], repeated: [] });
       test.fail();
     }
-    test.fail(!usesUndo && seed === UNLISTED_FAULT_SEED);
     expect({ lost, garbled, repeated }, message).toEqual({ lost: [], garbled: [], repeated: [] });
   });
 }

@@ -6,7 +6,7 @@ import { createRandomKey } from "../../api/client";
 import { clampOffset, createTextAnchor, findCharacters } from "../model/anchors";
 import type { Anchor, Position } from "../model/anchors";
 import { getSibling, hasTextConflict, type PageModel, type PageNode } from "../model/page-model";
-import { findRanges, hasSameCharacters, sliceRuns } from "../model/runs";
+import { findRanges, hasSameCharacters, sliceRuns, type Run } from "../model/runs";
 import { isLocalId, type Change, type SeenText } from "../sync/intents";
 import type { PageSession } from "../sync/session";
 import type { LeadingLine } from "./leading-line";
@@ -22,6 +22,8 @@ export interface TypingRun {
   changeMillis?: number;
   /** Whether the caret was at the end of its text, before what colleagues have typed since. */
   isAtEnd?: boolean;
+  /** Until text arrives in the node: the deleted character behind which the caret ended its text. */
+  deletedEndKey?: Run[];
   /** Until the first splice: the caret and its text before that typing. */
   origin?: SeenCaret & { revision?: string };
   /** The caret and its text after the latest splice, without what colleagues have typed since. */
@@ -164,6 +166,32 @@ export function findCaretPosition(
   return { ...caret, offset: isTyping ? offset : remoteKeys.skipRevealedWordPart(node, offset) };
 }
 
+/** Returns the end of the word that has replaced a colleague's typing error before `caret`, if any. */
+export function findRetypedWordEnd(
+  run: TypingRun | null,
+  { model, remoteKeys }: PageSession,
+  caret: Position,
+): Position | undefined {
+  const node = model.nodes.get(caret.node)!;
+  const offset = remoteKeys.skipRetypedWord(
+    node,
+    caret.offset,
+    findDeletedEndKey(run, model, node),
+  );
+  return offset === caret.offset ? undefined : { ...caret, offset };
+}
+
+/** Returns the character before the caret of `run`, if it ended the text of `node` and is now deleted. */
+function findDeletedEndKey(run: TypingRun | null, model: PageModel, node: PageNode): Run[] {
+  const anchor = run?.origin?.anchor;
+  if (anchor?.node !== node.id || anchor.right.length > 0) return [];
+  // In a conflict, a missing character may only be hidden.
+  if (hasTextConflict(node, 0, node.text.length)) return [];
+  const character = getLastCharacter(anchor);
+  const isDeleted = character.length > 0 && findCharacters(model, character).length === 0;
+  return isDeleted ? character : (run?.deletedEndKey ?? []);
+}
+
 /** Returns the offset in `node` after the character that precedes the caret of the own version. */
 function findOwnOffset({ ownVersion }: TypingRun, node?: PageNode): number | undefined {
   return ownVersion && findRanges(node?.runs ?? [], getLastCharacter(ownVersion.anchor))[0]?.to;
@@ -188,8 +216,13 @@ export function findHiddenRemoval(
 export function renewRun(run: TypingRun, session: PageSession, anchor: Anchor): TypingRun {
   const node = session.model.nodes.get(anchor.node);
   const wasHidden = findOwnOffset(run, node) === undefined;
+  const deletedEndKey =
+    node && !session.remoteKeys.hasLatest(node, 0)
+      ? findDeletedEndKey(run, session.model, node)
+      : undefined;
   const restartRun = () => ({
     ...startRun(session, anchor),
+    deletedEndKey,
     unfinishedWord: run.unfinishedWord,
     ownVersion: run.ownVersion,
     leadingLine: run.leadingLine,

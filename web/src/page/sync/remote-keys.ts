@@ -113,6 +113,18 @@ export class RemoteKeys {
     return this.disputedIds.has(node.id) ? this.skipLatestWordPart(node, offset) : offset;
   }
 
+  /**
+   * Returns `offset`, moved behind the word with which the latest read replaces `deletedKey`, if a
+   * colleague had just typed that character. The new word continues their typing.
+   */
+  skipRetypedWord(node: PageNode, offset: number, deletedKey: readonly Run[]): number {
+    const isRetyped =
+      this.listArrivals().some(({ runs }) => findRanges(runs, deletedKey).length > 0) &&
+      this.hasLatest(node, offset, offset + 1) &&
+      /\S/.test(node.text.charAt(offset));
+    return isRetyped ? this.skipLatestWordPart(node, offset + 1) : offset;
+  }
+
   /** Returns `offset`, moved behind the keys with which the latest read extends the word before it. */
   skipLatestWordPart(node: PageNode, offset: number): number {
     const isWordPart = (index: number) => /\S/.test(node.text.charAt(index));

@@ -26,7 +26,13 @@ import {
 import type { Junctions } from "../commands/junctions";
 import { insertText } from "../commands/text-commands";
 import type { EditedValue } from "../commands/value-marks";
-import { findCaretPosition, findRevealedKey, renewRun, startRun } from "../commands/typing-run";
+import {
+  findCaretPosition,
+  findRetypedWordEnd,
+  findRevealedKey,
+  renewRun,
+  startRun,
+} from "../commands/typing-run";
 import { continuesHiddenKey, type TypingRun } from "../commands/typing-run";
 import { createAnchor, createTextPosition, isSameField } from "../model/anchors";
 import { resolveSelectionEnd, skipInsertedWordPart } from "../model/anchors";
@@ -256,17 +262,19 @@ export class Editor {
     const isRestored = this.selection === this.restoredSelection;
     const isTextCaret =
       head.field === "text" && isSameField(anchor, head) && anchor.offset === head.offset;
-    const revealedKey = isTextCaret ? findRevealedKey(run, model, head) : undefined;
+    const movedCaret = isTextCaret
+      ? (findRevealedKey(run, model, head) ?? findRetypedWordEnd(run, this.session, head))
+      : undefined;
     if (isTextCaret) {
       const caret = isRestored
         ? { offset: skipInsertedWordPart(model, this.selection!.head, head) }
-        : (revealedKey ?? findCaretPosition(run, this.session, head));
+        : (movedCaret ?? findCaretPosition(run, this.session, head));
       for (const end of [anchor, head]) Object.assign(end, caret);
     }
     const wasAtEnd = isRestored && isTextCaret && this.selection!.head.right.length === 0;
-    // The user's own key before the caret is not a junction.
+    // Neither the user's own key nor a retyped word before the caret is a junction.
     this.selection =
-      isRestored || revealedKey
+      isRestored || movedCaret
         ? { anchor: createAnchor(model, anchor), head: createAnchor(model, head) }
         : renewEnds(this.session, this.selection!, anchor, head);
     if (wasAtEnd) markJunction(this.selection);
