@@ -35,6 +35,23 @@ A peer that has met a narrow link presumes each new one narrow until it is measu
 | A route with fewer far hops should be taken at once. | The new parent requested the history that the old one was still spreading: 1.8 copies. | It waits 10 s after a transfer. |
 | Three far links are redundant. | In a small site all three ended at one peer. When its disk filled, the sites stayed apart until space was freed; an independent check on real peers found it. | A standby looks for a far end other than the gateway's parent, and a link to a peer that cannot merge does not count. |
 
+## A reset between zones
+
+Simulator seed 420007562, one of 10,000, ended as two trees. Two peers with blocked inbound ports had the root, and their only other neighbour was killed and restarted.
+It probed them in vain. They connected to it, measured 56 and 69 ms, and closed the connection before its handshake, since nothing made that far member sought:
+a reset does not mark a member as lost, their root had not changed, and a zone counts as missing only after 180 s.
+The split was not permanent. It ended 30.7 s after the last fault, when the measurement expired; by the code, a member of another zone would have waited up to 180 s.
+
+Now, from 2 s after a reset, each end of the link seeks the other until they connect, or until the other's zone has a sighting 4 s after the reset. The margin is for gossip, which makes a sighting later by its transit time.
+Only those ends probe, and only after a reset, so an idle link costs no more. A shorter timeout for zones was not tried: an idle link gossips only every 10 minutes.
+
+The first fix only admitted the handshake. That passed the seed, but failed 8 of 12 seeds of a direct test (six firewalled peers, one far peer that restarts):
+peers that had accepted the link had never measured the member, and with four near links they did not dial it at all. With the member among the probes, 12 of 12 pass; before either change, none did.
+Seeking at once was wrong too: a laptop at 1 Mbit/s whose links are reset every 8 s then missed the timeout of its upload in 6 of 20 seeds, against 0 before.
+Presumably the other ends' dials crossed its own. With the 2 s, in which it reconnects by itself, it is 0 of 20 again.
+
+Not covered, by reading the code and not by a test: if the near end of that link restarts too, it forgets the reset, and the root's zone may again wait for the 180 s.
+
 ## What limits one TCP connection
 
 With loss rate *p*, a loss-based sender reaches about 1.22 × MSS / (RTT × √*p*). On the ship (700 ms, 2%) that is 18 KB/s of the 125 KB/s downlink,

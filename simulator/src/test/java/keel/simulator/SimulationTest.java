@@ -32,6 +32,14 @@ class SimulationTest {
     assertThat(new SeedRange(0, 2, 100).run(THREAD_COUNT).failures().values()).isEmpty();
   }
 
+  /**
+   * Two peers with blocked inbound ports have to dial a restarted peer that they measure as far.
+   */
+  @Test
+  void firewalledPeersReconnectToARestartedFarPeer() {
+    assertThat(Simulation.runSeed(420007562, 0, null).failure()).isNull();
+  }
+
   /** Another JVM has other identity hash codes, and another iteration order of immutable sets. */
   @Test
   void seedsRepeatExactlyInAnotherJvm() throws Exception {

@@ -116,6 +116,20 @@ class SitesTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void firewalledSiteOfTheRootReconnectsToARestartedFarPeer(long seed) {
+    SimulatedSites sites = new SimulatedSites(seed, 6, 1, new AccessLink(50, 80));
+    SimulatedPeer farPeer = sites.cluster.peers.getLast();
+    sites.listPeers(0).forEach(peer -> peer.isInboundBlocked = true);
+    farPeer.stop(false);
+    sites.network.runFor(2000);
+
+    sites.cluster.restartPeer(farPeer, false).makeEdit(30);
+
+    sites.network.runUntil(sites.cluster::hasConverged, 5000);
+  }
+
   /** The link is idle at the failure, so the time counts from the first edit. */
   private static void assertFailover(SimulatedSites sites, SimulatedPeer failed, Failure failure) {
     sites.network.runFor(20_000);
