@@ -127,3 +127,15 @@ Commit `46d93ed6`. The 45 laptops have a machine of 2 cores each, and the other 
 
 The heals came every 20 s, so each but the first began while the history of the previous one was incomplete. The first was no faster. Until the peers were identical, the laptops'
 link carried 127 Mbit/s on average, and the peers used 65% of a core. Neither limit was reached on average, and the cause of the slowest peers' delay was not found.
+
+| heavy shift of keystrokes; target 7 s, and 21.6 s for 0.2.0 | after the runs above | on a new manual |
+| --- | --- | --- |
+| Heal to identical | **Missed:** over 35 s, when the next partition began | **Missed:** 45.0 s |
+| The median peer; the slowest wired peer | 8.1 s; 20.6 s | 4.9 s; 22.0 s |
+| Mean bytes to a laptop until it was identical | 14.8 MB | 11.4 MB |
+| The history | Not measured | 138 s |
+| Save p99 in the heal; peak resident memory, median and worst | 267 ms; 627 and 826 MB | 465 ms; 498 and 681 MB |
+
+Each is one heal, and all exports were identical afterwards. The schedule had left 35 s for a heal, on the wrong guess that it would be no slower than in 0.2.0. The usual mix was not run.
+On the new manual the laptops received 1,093 MB before the last was identical, at 192 Mbit/s, and about half of that came after a laptop was identical itself.
+So the history downloads of the first laptops probably delay the state of the last; that was not tested. It does not explain the slowest wired peer.
