@@ -134,6 +134,7 @@ the [docs](../README.md) describe the present product. Notes on single faults ar
 - [A black-box history checker](checker-design.md)
 - [Measurements of the first release](first-release-measurements.md)
 - [Performance of the first release](first-release-performance.md)
+- [Release 0.4.0 against 0.3.0 on a LAN](release-0.4.0-benchmarks.md)
 - [Checking intent without knowing the rules](intention-checker.md)
 - [50,000 histories of each table workload](intention-runs-tables.md)
 - [50,000 histories of each text workload](intention-runs-text.md)
