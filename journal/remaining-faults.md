@@ -47,3 +47,10 @@ The Lean replay [checks resumed joins again](replaced-tests.md#two-checks-restor
 
 Steps no longer [interleave at deep keys](order-keys.md#blocks-at-every-depth), and `NestedRunTest` has no expected failure. The cost is a refusal with a message
 at 1,500 segments, which two workloads now reach sooner. The model that made the change measured it; no other has judged it.
+
+## Found after speed work had begun
+
+Speed work began when every known silent fault had a fix, and the typists' three remaining seeds were in listed conflicts. That judgement was wrong within two minutes:
+new seeds showed further silent causes, and each later series found another. They were fixed beside the speed work, and not before it. A sample of 32 seeds was too small to clear a fault of about 2%.
+
+Simulator seed 420019317 loses edits after four unreadable tables on two joiners and a replaced disk. It is an expected failure; nobody has confirmed that the edits exist on no disk.

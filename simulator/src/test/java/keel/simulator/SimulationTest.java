@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.EnumSet;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SimulationTest {
   private static final int THREAD_COUNT = Math.min(4, Runtime.getRuntime().availableProcessors());
@@ -38,6 +39,13 @@ class SimulationTest {
   @Test
   void firewalledPeersReconnectToARestartedFarPeer() {
     assertThat(Simulation.runSeed(420007562, 0, null).failure()).isNull();
+  }
+
+  /** Two joiners each lose a table and its spare, and then the disk of one is replaced. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void editsSurviveTheLossOfTablesOnTwoJoiners() throws InterruptedException {
+    assertThat(new SeedRange(420019317, 1, 0).run(1).failures().values()).isEmpty();
   }
 
   /** Another JVM has other identity hash codes, and another iteration order of immutable sets. */
