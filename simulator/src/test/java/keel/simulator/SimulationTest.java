@@ -48,6 +48,12 @@ class SimulationTest {
     assertThat(new SeedRange(420019317, 1, 0).run(1).failures().values()).isEmpty();
   }
 
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void fiveJoinersInTwoSitesFinishInTime() throws InterruptedException {
+    assertThat(new SeedRange(430013503, 1, 0).run(1).failures().values()).isEmpty();
+  }
+
   /** Another JVM has other identity hash codes, and another iteration order of immutable sets. */
   @Test
   void seedsRepeatExactlyInAnotherJvm() throws Exception {
