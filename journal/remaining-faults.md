@@ -54,3 +54,4 @@ Speed work began when every known silent fault had a fix, and the typists' three
 new seeds showed further silent causes, and each later series found another. They were fixed beside the speed work, and not before it. A sample of 32 seeds was too small to clear a fault of about 2%.
 
 Simulator seed 420019317 loses edits after four unreadable tables on two joiners and a replaced disk. It is an expected failure; nobody has confirmed that the edits exist on no disk.
+The same holds for 430043586, an old copy over a joiner's directory whose only other peer is lost. Its repair leaves a salvage file, so the edits may only be waiting.

@@ -54,6 +54,12 @@ class SimulationTest {
     assertThat(new SeedRange(430013503, 1, 0).run(1).failures().values()).isEmpty();
   }
 
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void editsSurviveAnOldCopyOverAJoinerWhoseSourceIsLost() throws InterruptedException {
+    assertThat(new SeedRange(430043586, 1, 0).run(1).failures().values()).isEmpty();
+  }
+
   /** Another JVM has other identity hash codes, and another iteration order of immutable sets. */
   @Test
   void seedsRepeatExactlyInAnotherJvm() throws Exception {
