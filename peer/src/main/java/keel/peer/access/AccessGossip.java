@@ -85,7 +85,8 @@ final class AccessGossip implements LinkListener {
   @Override
   public void onLinkOpened(Link link) {
     if (control.getState().hasRevocations()) {
-      link.send(encodeStateFrame(control.getState().encode()));
+      // A dialer that needs this frame sends no hello, and so causes no later flush.
+      sendFrame(link, encodeStateFrame(control.getState().encode()));
     }
     ByteWriter writer = beginFrame(HELLO);
     writer.writeLong(control.getState().computeDigest());

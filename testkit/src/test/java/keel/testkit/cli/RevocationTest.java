@@ -30,6 +30,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Revocation of a lost device, on real peer processes. */
 class RevocationTest {
@@ -244,8 +246,9 @@ class RevocationTest {
     awaitStatus(office, "second", "revoked");
   }
 
-  @Test
-  void memberWithConcurrentRevocationsLinksToALaterDevice() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void memberWithConcurrentRevocationsLinksToALaterDevice(boolean isMemberDialing) throws Exception {
     PeerProcess office = startPeer("office");
     String invitation = createInvitation(office);
     PeerProcess dock = startPeer("dock", "--join", invitation);
@@ -261,13 +264,20 @@ class RevocationTest {
     dock.createClient().setOnline(true);
     awaitStatus(office, "second", "revoked");
     awaitStatus(dock, "first", "revoked");
+    String dockAddress = dock.awaitEndpoint().listen();
     dock.stop();
     revoke(office, Instant.now(), "first").requireSuccess();
     PeerProcess newcomer = startPeer("newcomer", "--join", createInvitation(office));
     awaitStatus(newcomer, "second", "revoked");
     office.stop();
 
-    insertText(startPeer("dock", "--peer", newcomer.awaitEndpoint().listen()), "dock edit");
+    // Only one end knows an address of the other.
+    String newcomerAddress = newcomer.awaitEndpoint().listen();
+    dock =
+        isMemberDialing
+            ? startPeer("dock", "--listen", "127.0.0.2:0", "--peer", newcomerAddress)
+            : startPeer("dock", "--listen", dockAddress);
+    insertText(dock, "dock edit");
 
     awaitText(newcomer, "dock edit");
   }
