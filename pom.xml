@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>keel</groupId>
   <artifactId>keel-parent</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <packaging>pom</packaging>
   <name>Keel</name>
   <description>A peer-to-peer editor for large structured manuals.</description>

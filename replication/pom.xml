@@ -4,7 +4,7 @@
   <parent>
     <groupId>keel</groupId>
     <artifactId>keel-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>keel-replication</artifactId>
 

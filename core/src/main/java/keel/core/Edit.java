@@ -32,7 +32,7 @@ public record Edit(
    * The version of the encoding and of the merge rules. Peers exchange edits only if theirs are
    * equal. Every edit of version 1 is also one of version 2, with the same bytes.
    */
-  public static final int FORMAT_VERSION = 4;
+  public static final int FORMAT_VERSION = 5;
 
   private static final long HAS_REQUEST_HASH = Long.MIN_VALUE;
 

@@ -177,6 +177,6 @@ class CorruptionTest {
       file.write(
           0, FileFormat.CHECKPOINT.encodeHeader(FileFormat.VERSION + 1), FileFormat.HEADER_BYTES);
     }
-    assertFails(Code.TOO_NEW, "version 5", () -> open(runtime, newer));
+    assertFails(Code.TOO_NEW, "version " + (FileFormat.VERSION + 1), () -> open(runtime, newer));
   }
 }

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.UUID;
 import keel.core.ByteReader;
 import keel.core.ByteWriter;
+import keel.core.Edit;
 import keel.core.MalformedDataException;
 import keel.peer.access.Encodings;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +30,10 @@ record Segment(UUID fileId, long index, long count, long countPerPart, byte[] pa
   private static final long MAGIC = 0x474843584c45454bL;
 
   /** That of the edits and compositions inside. */
-  private static final int FORMAT_VERSION = 4;
+  private static final int FORMAT_VERSION = Edit.FORMAT_VERSION;
+
+  /** Later versions only add to the encodings, so a file that is in transit outlives an upgrade. */
+  private static final int MIN_FORMAT_VERSION = 4;
 
   /** Allows a file of 256 GB. */
   private static final int MAX_COUNT = 1 << 20;
@@ -57,7 +61,7 @@ record Segment(UUID fileId, long index, long count, long countPerPart, byte[] pa
         return null;
       }
       int version = reader.readByte();
-      if (version != FORMAT_VERSION) {
+      if (version < MIN_FORMAT_VERSION || version > FORMAT_VERSION) {
         throw ExchangeFileException.createInvalid(
             "the file has format version %d, expected %d; upgrade the older Keel"
                 .formatted(version, FORMAT_VERSION));

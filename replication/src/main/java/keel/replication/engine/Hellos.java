@@ -20,12 +20,12 @@ import keel.replication.wire.MessageType;
  *
  * <pre>
  * all versions: magic, protocol version, instance id, host, port, device id + 1 or 0
- * version 4:    then the wall-clock time, the dialer's number of the link, and a heartbeat
+ * version 5:    then the wall-clock time, the dialer's number of the link, and a heartbeat
  * </pre>
  */
 final class Hellos {
   /** Covers the messages, the encodings of edits and compositions, and the merge rules. */
-  private static final int PROTOCOL_VERSION = 4;
+  private static final int PROTOCOL_VERSION = 5;
 
   /** "KEELLINK" in ASCII, little-endian. */
   private static final long MAGIC = 0x4b4e494c4c45454bL;

@@ -29,7 +29,7 @@ public enum FileFormat {
   TRANSFER_CHUNK("KLCH");
 
   public static final int HEADER_BYTES = 12;
-  public static final int VERSION = 4;
+  public static final int VERSION = 5;
 
   /** Later versions only add to the encodings, so a file of version 2 is read as it is. */
   static final int MIN_VERSION = 2;

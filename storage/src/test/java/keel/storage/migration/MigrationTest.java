@@ -38,7 +38,8 @@ class MigrationTest {
     "format-1/laptop, DIRECTORY_SYNC",
     "format-1/laptop, FILE_SYNC",
     "format-2/laptop,",
-    "format-3/laptop,"
+    "format-3/laptop,",
+    "format-4/laptop,"
   })
   void survivesACrashAtEachStep(String name, NameCommit windowsCommit) throws IOException {
     MemoryDisk released = loadFixture(name);
@@ -79,7 +80,7 @@ class MigrationTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"format-1/tablet", "format-2/tablet", "format-3/tablet"})
+  @CsvSource({"format-1/tablet", "format-2/tablet", "format-3/tablet", "format-4/tablet"})
   void fullDiskLeavesEveryFileConvertedOrNone(String name) throws IOException {
     MemoryDisk released = loadFixture(name);
     int failureCount = 0;
@@ -105,7 +106,7 @@ class MigrationTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"format-1/tablet", "format-2/tablet", "format-3/tablet"})
+  @CsvSource({"format-1/tablet", "format-2/tablet", "format-3/tablet", "format-4/tablet"})
   void manifestWithOnlyItsFirstCopyIsConverted(String name) throws IOException {
     MemoryDisk disk = loadFixture(name);
     Document expected = openOrRepair(disk.copyAfterKill());

@@ -33,7 +33,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Runs this build on the data that formats 2 and 3 wrote; see testkit/fixtures/README.md. */
+/** Runs this build on the data that formats 2 to 4 wrote; see testkit/fixtures/README.md. */
 class ReleasedDataUpgradeTest {
   private static final Path FIXTURES = Launcher.findCheckout().resolve("testkit/fixtures");
 
@@ -64,7 +64,11 @@ class ReleasedDataUpgradeTest {
     "3, workstation",
     "3, laptop",
     "3, tablet",
-    "3, backup"
+    "3, backup",
+    "4, workstation",
+    "4, laptop",
+    "4, tablet",
+    "4, backup"
   })
   void directoryOpensWhole(int formatVersion, String name) throws Exception {
     selectFormat(formatVersion);
@@ -113,7 +117,17 @@ class ReleasedDataUpgradeTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"2, laptop", "2, backup", "2, publisher", "3, laptop", "3, backup", "3, publisher"})
+  @CsvSource({
+    "2, laptop",
+    "2, backup",
+    "2, publisher",
+    "3, laptop",
+    "3, backup",
+    "3, publisher",
+    "4, laptop",
+    "4, backup",
+    "4, publisher"
+  })
   void releasesKeepTheirBytesOnTheIssuerAndOnAJoiner(int formatVersion, String name)
       throws Exception {
     selectFormat(formatVersion);
@@ -130,7 +144,7 @@ class ReleasedDataUpgradeTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {2, 3})
+  @ValueSource(ints = {2, 3, 4})
   void peersConvergeWithTheirUnsentEditsAndReleases(int formatVersion) throws Exception {
     selectFormat(formatVersion);
     PeerProcess workstation = workspace.startPeer(copyFixture("workstation"));
@@ -162,7 +176,7 @@ class ReleasedDataUpgradeTest {
    * needs new format and protocol versions.
    */
   @ParameterizedTest
-  @CsvSource({"2, 4:53590d7c2f0f3db1", "3, 4:941dd5ed2ef224b3"})
+  @CsvSource({"2, 5:53590d7c2f0f3db1", "3, 5:941dd5ed2ef224b3", "4, 5:72192d698a5f7a3f"})
   void mergeResultsAreThoseOfTheFormatVersion(int formatVersion, String expected) throws Exception {
     selectFormat(formatVersion);
     long hash =
@@ -225,7 +239,10 @@ class ReleasedDataUpgradeTest {
   }
 
   private void assertReleases(String name, Path data) throws Exception {
-    List<JsonNode> releases = readExpected(name, "releases");
+    assertReleaseHashes(readExpected(name, "releases"), data);
+  }
+
+  static void assertReleaseHashes(List<JsonNode> releases, Path data) throws Exception {
     assertThat(releases).isNotEmpty();
     for (JsonNode release : releases) {
       String export =
