@@ -79,6 +79,11 @@ final class LaptopCommands {
       Path directory = peer.getDirectory();
       boolean hasManual = peer.ensureStarted(options) != null;
       Desktop desktop = findDesktop();
+      if (desktop.startsOtherDirectory(directory)) {
+        System.out.println(
+            "Replacing \"%s\", which started another directory with the same name"
+                .formatted(Desktop.formatLabel(directory)));
+      }
       desktop.writeEntries(
           new Desktop.Target(
               Path.of(launcher).toRealPath(), directory, peer.getLogFile(), options));
@@ -103,14 +108,21 @@ final class LaptopCommands {
     @Override
     public Integer call() throws IOException, InterruptedException {
       BackgroundPeer peer = new BackgroundPeer(data.directory);
+      Desktop desktop = findDesktop();
+      boolean isReplaced = desktop.startsOtherDirectory(peer.getDirectory());
+      if (isReplaced) {
+        System.out.println(
+            "Kept \"%s\", which starts another directory with the same name"
+                .formatted(Desktop.formatLabel(peer.getDirectory())));
+      }
       boolean hasRemoved = false;
-      for (Path path : findDesktop().listPaths(peer.getDirectory())) {
-        if (Files.deleteIfExists(path)) {
+      for (Path path : desktop.listPaths(peer.getDirectory())) {
+        if (!isReplaced && Files.deleteIfExists(path)) {
           System.out.println("Removed " + path);
           hasRemoved = true;
         }
       }
-      if (!hasRemoved) {
+      if (!hasRemoved && !isReplaced) {
         System.out.println("Keel is not installed for " + peer.getDirectory());
       } else if (peer.stopProcess()) {
         System.out.println("Stopped the peer. " + peer.getDirectory() + " is kept.");

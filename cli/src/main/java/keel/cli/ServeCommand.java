@@ -16,6 +16,7 @@ import keel.peer.PeerOptions;
 import keel.peer.RepairNeededException;
 import keel.peer.link.Invitation;
 import keel.storage.StorageException;
+import keel.storage.disk.LockHolder;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -35,6 +36,7 @@ import picocli.CommandLine.Option;
             + "  keel serve --data ~/keel --join-file invitation.txt")
 final class ServeCommand implements Callable<Integer> {
   static final String SUPERVISED_OPTION = "--exit-on-stdin-close";
+  static final String DETACHED_OPTION = "--new-session";
 
   private static final String TOKEN_PATTERN = "[A-Za-z0-9_-]{32,255}";
   private static final int MAX_REPAIR_COUNT = 10;
@@ -82,8 +84,15 @@ final class ServeCommand implements Callable<Integer> {
   @Option(names = SUPERVISED_OPTION, hidden = true)
   boolean isSupervised;
 
+  @Option(names = DETACHED_OPTION, hidden = true)
+  boolean isDetached;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
+    LockHolder.markProcessAsPeer();
+    if (isDetached) {
+      ProcessSession.startNewSession();
+    }
     System.setOut(NonBlockingOutput.wrapStream(System.out));
     System.setErr(NonBlockingOutput.wrapStream(System.err));
     if (isSupervised) {
@@ -136,7 +145,8 @@ final class ServeCommand implements Callable<Integer> {
         boolean isLocked =
             e.getCause() instanceof StorageException cause
                 && cause.getCode() == StorageException.Code.LOCKED;
-        if (!isLocked || VerifiedPeer.findPeer(options.dataDirectory()) != null) {
+        LockHolder holder = isLocked ? LockHolder.findHolder(options.dataDirectory()) : null;
+        if (!isLocked || (holder != null && holder.isPeer())) {
           throw e;
         }
       }

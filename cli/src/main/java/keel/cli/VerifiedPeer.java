@@ -9,7 +9,6 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.time.Duration;
-import java.util.List;
 import java.util.UUID;
 import keel.peer.Endpoint;
 import keel.peer.IdentityProof;
@@ -68,17 +67,8 @@ final class VerifiedPeer {
     return endpoint.editorUrl();
   }
 
-  /** Returns null unless the process id names a peer here, which that of a container does not. */
-  @Nullable ProcessHandle findProcess() {
-    return ProcessHandle.of(endpoint.pid())
-        .filter(
-            process ->
-                process
-                    .info()
-                    .arguments()
-                    .map(words -> List.of(words).contains("serve"))
-                    .orElse(true))
-        .orElse(null);
+  long getProcessId() {
+    return endpoint.pid();
   }
 
   String describeTimeout() {

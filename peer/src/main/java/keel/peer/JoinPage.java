@@ -2,6 +2,7 @@ package keel.peer;
 
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -9,12 +10,9 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import keel.peer.api.editor.StaticFiles;
 import keel.peer.http.AccessGuard;
 import keel.peer.http.Exchange;
@@ -25,7 +23,6 @@ import keel.peer.link.InvalidInvitationException;
 import keel.peer.link.Invitation;
 import keel.storage.directory.DataDirectory;
 import keel.storage.disk.LocalDisk;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Serves a page on which an engineer pastes an invitation, and starts the peer with it. The page
@@ -34,11 +31,6 @@ import org.jspecify.annotations.Nullable;
 public final class JoinPage implements AutoCloseable {
   public static final String FILE_NAME = "join.html";
 
-  private static final Pattern PROCESS_COMMENT = Pattern.compile("<!-- pid=(\\d{1,18}) -->");
-
-  /** Linux reports the start time of a process to within a second. */
-  private static final int START_TIME_TOLERANCE_SECONDS = 2;
-
   /** The time that the browser has to receive the result of the join. */
   private static final int SHUTDOWN_DELAY_SECONDS = 10;
 
@@ -46,11 +38,19 @@ public final class JoinPage implements AutoCloseable {
   private final PeerThreads threads = new PeerThreads();
   private final CompletableFuture<String> invitation = new CompletableFuture<>();
   private final CompletableFuture<String> editorUrl = new CompletableFuture<>();
+  private final Closeable lock;
   private final String url;
 
-  /** Starts the server, and writes {@link #getLinkFile}. */
+  /** Locks the directory, starts the server, and writes {@link #getLinkFile}. */
   public JoinPage(PeerOptions options) throws IOException {
     this.options = options;
+    LocalDisk disk = new LocalDisk(options.dataDirectory());
+    disk.createDirectory();
+    Closeable acquired = disk.tryLock(false);
+    if (acquired == null) {
+      throw new IOException(disk + " is in use by another Keel process");
+    }
+    lock = acquired;
     Router router = new Router();
     StaticFiles.addRoutes(router, threads.getRequestWorker());
     router.addRoute(HttpMethod.POST, "/join", this::acceptInvitation);
@@ -61,8 +61,7 @@ public final class JoinPage implements AutoCloseable {
         HttpFrontEnd.awaitBind(
             address, HttpServer.bindServer(threads.getEventLoop(), address, guard, router));
     url = "http://127.0.0.1:" + bound.getPort() + "/#join=" + token;
-    String redirect = formatRedirect(url) + "<!-- pid=" + ProcessHandle.current().pid() + " -->\n";
-    new LocalDisk(options.dataDirectory()).createDirectory();
+    String redirect = formatRedirect(url) + formatProcessComment(ProcessHandle.current().pid());
     new DataDirectory(options.dataDirectory())
         .writeSideFile(FILE_NAME, redirect.getBytes(StandardCharsets.UTF_8));
     getLinkFile().toFile().deleteOnExit(); // Ctrl-C does not reach close.
@@ -74,26 +73,18 @@ public final class JoinPage implements AutoCloseable {
         .formatted(url);
   }
 
-  /** Returns the process that serves a join page for {@code dataDirectory}, or null. */
-  public static @Nullable ProcessHandle findProcess(Path dataDirectory) throws IOException {
-    Path file = dataDirectory.resolve(FILE_NAME);
+  /** Returns whether the process {@code processId} wrote the page; a killed peer leaves its own. */
+  public static boolean isServedBy(Path dataDirectory, long processId) throws IOException {
     try {
-      Matcher comment =
-          PROCESS_COMMENT.matcher(Files.readString(file, StandardCharsets.ISO_8859_1));
-      // A killed peer leaves the file, and a later process may have its id.
-      Instant latestStart =
-          Files.getLastModifiedTime(file).toInstant().plusSeconds(START_TIME_TOLERANCE_SECONDS);
-      return !comment.find()
-          ? null
-          : ProcessHandle.of(Long.parseLong(comment.group(1)))
-              .filter(process -> process.info().command().isPresent())
-              .filter(
-                  process ->
-                      process.info().startInstant().orElse(Instant.MAX).isBefore(latestStart))
-              .orElse(null);
+      return Files.readString(dataDirectory.resolve(FILE_NAME), StandardCharsets.ISO_8859_1)
+          .endsWith(formatProcessComment(processId));
     } catch (NoSuchFileException e) {
-      return null;
+      return false;
     }
+  }
+
+  private static String formatProcessComment(long processId) {
+    return "<!-- pid=" + processId + " -->\n";
   }
 
   /** Returns the page's address, which includes its token. */
@@ -109,7 +100,9 @@ public final class JoinPage implements AutoCloseable {
   /** Waits for an invitation, and then acts as {@link Peer#start}. */
   public Peer startPeer() throws IOException, InterruptedException {
     try {
-      Peer peer = Peer.start(options.withInvitation(invitation.join()));
+      String text = invitation.join();
+      lock.close();
+      Peer peer = Peer.start(options.withInvitation(text));
       editorUrl.complete(peer.getEndpoint().editorUrl());
       return peer;
     } catch (IOException e) {
@@ -143,5 +136,6 @@ public final class JoinPage implements AutoCloseable {
     CompletableFuture.delayedExecutor(SHUTDOWN_DELAY_SECONDS, TimeUnit.SECONDS)
         .execute(threads::stopThreads);
     Files.deleteIfExists(getLinkFile());
+    lock.close();
   }
 }

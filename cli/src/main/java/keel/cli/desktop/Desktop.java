@@ -1,6 +1,8 @@
 package keel.cli.desktop;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -67,6 +69,26 @@ public sealed interface Desktop permits LinuxDesktop, MacDesktop, WindowsDesktop
 
   /** Returns what {@link #writeEntries} creates, each directory after its content. */
   List<Path> listPaths(Path dataDirectory);
+
+  /** Returns the byte sequences by which the entries pass {@code dataDirectory} to {@code --data}. */
+  List<byte[]> encodeDataOption(Path dataDirectory);
+
+  /** Returns whether the entries under the name of {@code dataDirectory} start another directory. */
+  default boolean startsOtherDirectory(Path dataDirectory) throws IOException {
+    List<byte[]> options = new ArrayList<>(encodeDataOption(dataDirectory));
+    if (Files.exists(dataDirectory)) {
+      options.addAll(encodeDataOption(dataDirectory.toRealPath()));
+    }
+    List<Path> files = listPaths(dataDirectory).stream().filter(Files::isRegularFile).toList();
+    for (Path file : files) {
+      String content = Files.readString(file, StandardCharsets.ISO_8859_1);
+      if (options.stream()
+          .anyMatch(option -> content.contains(new String(option, StandardCharsets.ISO_8859_1)))) {
+        return false;
+      }
+    }
+    return !files.isEmpty();
+  }
 
   /** Returns the command that opens the HTML {@code file} in the user's browser. */
   List<String> createBrowserCommand(Path file);

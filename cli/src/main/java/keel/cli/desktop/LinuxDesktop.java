@@ -1,6 +1,7 @@
 package keel.cli.desktop;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -25,15 +26,18 @@ record LinuxDesktop(Path configDirectory, Path dataHome) implements Desktop {
   }
 
   @Override
+  public List<byte[]> encodeDataOption(Path dataDirectory) {
+    String option = quoteWords(List.of("--data", dataDirectory.toString()));
+    return List.of(escapeValue(option).getBytes(StandardCharsets.UTF_8));
+  }
+
+  @Override
   public List<String> createBrowserCommand(Path file) {
     return List.of("xdg-open", file.toString());
   }
 
   private static void writeEntry(Path file, Target target, String command) throws IOException {
-    String commandLine =
-        target.createCommand(command).stream()
-            .map(word -> '"' + word.replaceAll("[\"`$\\\\]", "\\\\$0").replace("%", "%%") + '"')
-            .collect(Collectors.joining(" "));
+    String commandLine = quoteWords(target.createCommand(command));
     Files.createDirectories(file.getParent());
     Files.writeString(
         file,
@@ -49,6 +53,12 @@ record LinuxDesktop(Path configDirectory, Path dataHome) implements Desktop {
             .formatted(
                 escapeValue(Desktop.formatLabel(target.dataDirectory())),
                 escapeValue(commandLine)));
+  }
+
+  private static String quoteWords(List<String> words) {
+    return words.stream()
+            .map(word -> '"' + word.replaceAll("[\"`$\\\\]", "\\\\$0").replace("%", "%%") + '"')
+            .collect(Collectors.joining(" "));
   }
 
   private static String escapeValue(String value) {

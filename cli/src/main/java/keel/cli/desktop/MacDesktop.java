@@ -1,6 +1,7 @@
 package keel.cli.desktop;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -52,9 +53,7 @@ record MacDesktop(Path home) implements Desktop {
         wait $!
         """
             .formatted(
-                target.createCommand("open").stream()
-                    .map(word -> "'" + word.replace("'", "'\\''") + "'")
-                    .collect(Collectors.joining(" "))));
+quoteWords(target.createCommand("open"))));
     Files.setPosixFilePermissions(script, PosixFilePermissions.fromString("rwxr-xr-x"));
   }
 
@@ -68,6 +67,14 @@ record MacDesktop(Path home) implements Desktop {
         bundle.resolve("Contents/Info.plist"),
         bundle.resolve("Contents"),
         bundle);
+  }
+
+  @Override
+  public List<byte[]> encodeDataOption(Path dataDirectory) {
+    return List.of(
+        (formatString("--data") + formatString(dataDirectory.toString()))
+            .getBytes(StandardCharsets.UTF_8),
+        quoteWords(List.of("--data", dataDirectory.toString())).getBytes(StandardCharsets.UTF_8));
   }
 
   @Override
@@ -85,6 +92,12 @@ record MacDesktop(Path home) implements Desktop {
 
   private static String formatIdentifier(Path dataDirectory) {
     return "local." + Desktop.formatId(dataDirectory);
+  }
+
+  private static String quoteWords(List<String> words) {
+    return words.stream()
+        .map(word -> "'" + word.replace("'", "'\\''") + "'")
+        .collect(Collectors.joining(" "));
   }
 
   private static String formatString(String value) {

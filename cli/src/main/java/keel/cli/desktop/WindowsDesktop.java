@@ -1,6 +1,7 @@
 package keel.cli.desktop;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -24,6 +25,12 @@ record WindowsDesktop(Path applicationData) implements Desktop {
   }
 
   @Override
+  public List<byte[]> encodeDataOption(Path dataDirectory) {
+    String option = quoteWords(List.of("--data", dataDirectory.toString()));
+    return List.of(option.getBytes(StandardCharsets.UTF_16LE));
+  }
+
+  @Override
   public List<String> createBrowserCommand(Path file) {
     return List.of("rundll32", "url.dll,FileProtocolHandler", file.toString());
   }
@@ -35,15 +42,16 @@ record WindowsDesktop(Path applicationData) implements Desktop {
         throw new IOException("cmd.exe would alter the % or \" in " + word + "; use another name");
       }
     }
-    String arguments =
-        words.stream()
-            .skip(1)
+    Files.createDirectories(file.getParent());
+    ShellLinks.writeLink(file, target.launcher(), quoteWords(words.subList(1, words.size())));
+  }
+
+  private static String quoteWords(List<String> words) {
+    return words.stream()
             // A backslash before the closing quote would escape it.
             .map(
                 word ->
                     word.matches("[a-z-]+") ? word : '"' + word.replaceAll("\\\\+$", "$0$0") + '"')
             .collect(Collectors.joining(" "));
-    Files.createDirectories(file.getParent());
-    ShellLinks.writeLink(file, target.launcher(), arguments);
   }
 }

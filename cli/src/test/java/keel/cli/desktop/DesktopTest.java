@@ -42,6 +42,8 @@ class DesktopTest {
     Process shortcut = new ProcessBuilder(contents.resolve("MacOS", executable).toString()).start();
     assertThat(new String(shortcut.getInputStream().readAllBytes(), UTF_8).lines())
         .containsExactly("open", "--data", data.toString(), "--", "--no-discovery");
+    assertThat(desktop.startsOtherDirectory(data)).isFalse();
+    assertThat(desktop.startsOtherDirectory(data.resolve(data.getFileName()))).isTrue();
     for (Path path : paths) {
       Files.delete(path);
     }

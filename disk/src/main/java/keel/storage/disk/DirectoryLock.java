@@ -121,7 +121,8 @@ final class DirectoryLock implements Closeable {
             path, isShared && Files.exists(path) ? Set.of(READ) : Set.of(CREATE, READ, WRITE));
     FileChannel unused = opened;
     try {
-      if (opened.tryLock(0, Long.MAX_VALUE, isShared) == null) {
+      long byteCount = isShared ? Long.MAX_VALUE : LockHolder.getLockedByteCount();
+      if (opened.tryLock(0, byteCount, isShared) == null) {
         return false;
       }
       fileKey = readFileKey();

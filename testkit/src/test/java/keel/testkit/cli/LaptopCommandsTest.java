@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
@@ -17,6 +19,7 @@ import java.util.stream.Stream;
 import keel.testkit.process.CommandResult;
 import keel.testkit.process.Endpoint;
 import keel.testkit.process.Launcher;
+import keel.testkit.process.PeerProcess;
 import keel.testkit.process.Polling;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -111,6 +114,70 @@ class LaptopCommandsTest extends ProcessFixture {
     } finally {
       other.destroy();
     }
+  }
+
+  @Test
+  void directoryThatWaitsForAnInvitationHasOneProcess() throws Exception {
+    data = directory.resolve("new");
+    runWithServeOptions("start").requireSuccess();
+
+    assertFailure(Workspace.runServe(data), 1, "in use");
+    assertThat(runKeel("stop").requireSuccess()).contains("Stopped");
+    assertThat(runKeel("stop").requireSuccess()).contains("No peer is running");
+  }
+
+  @Test
+  void stopEndsAPeerThatWaitsForItsSource() throws Exception {
+    String invitation;
+    try (PeerProcess source = PeerProcess.launch(KEEL, data)) {
+      source.awaitEndpoint();
+      invitation = queryPeer("invite", data).strip();
+    }
+    data = directory.resolve("joiner");
+
+    try (PeerProcess joiner = PeerProcess.launch(KEEL, data, "--join", invitation)) {
+      Polling.waitUntil("the peer joins", () -> joiner.readLog().contains("joining: waiting"));
+
+      assertThat(runKeel("stop").requireSuccess()).contains("Stopped");
+      Polling.waitUntil("the peer has ended", () -> !joiner.isAlive());
+    }
+  }
+
+  /** Earlier releases, like commands, lock the whole file. */
+  @Test
+  void startFailsWhileAnotherProgramHoldsTheLock() throws Exception {
+    try (FileChannel channel = FileChannel.open(data.resolve("lock"), StandardOpenOption.WRITE)) {
+      assertThat(channel.lock().isValid()).isTrue();
+
+      assertFailure(runWithServeOptions("start"), 1, "did not start", "another release");
+      assertFailure(runKeel("stop"), 1, "nothing was stopped");
+    }
+  }
+
+  @Test
+  void backgroundPeerLeadsItsOwnSession() throws Exception {
+    runWithServeOptions("start").requireSuccess();
+
+    String processId = Long.toString(readEndpoint().pid());
+    String status = Files.readString(Path.of("/proc", processId, "stat"));
+    // The state, the parent, the process group and the session follow the name.
+    assertThat(status.substring(status.lastIndexOf(')') + 2).split(" ", 5)[3]).isEqualTo(processId);
+  }
+
+  @Test
+  void uninstallKeepsTheEntriesOfAnotherDirectoryWithTheSameName() throws Exception {
+    Path oldData = data;
+    Path newData = directory.resolve("new-disk").resolve(data.getFileName());
+    runWithServeOptions("install").requireSuccess();
+    data = newData;
+    assertThat(runWithServeOptions("install").requireSuccess()).contains("Replacing");
+
+    data = oldData;
+    assertThat(runKeel("uninstall").requireSuccess()).contains("Kept", "Stopped");
+    assertThat(listHomeFiles()).hasSize(2);
+    data = newData;
+    assertThat(runKeel("uninstall").requireSuccess()).contains("Removed", "Stopped");
+    assertThat(listHomeFiles()).isEmpty();
   }
 
   @Test
