@@ -43,7 +43,6 @@ class SimulationTest {
 
   /** Two joiners each lose a table and its spare, and then the disk of one is replaced. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void editsSurviveTheLossOfTablesOnTwoJoiners() throws InterruptedException {
     assertThat(new SeedRange(420019317, 1, 0).run(1).failures().values()).isEmpty();
   }
@@ -55,7 +54,6 @@ class SimulationTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void editsSurviveAnOldCopyOverAJoinerWhoseSourceIsLost() throws InterruptedException {
     assertThat(new SeedRange(430043586, 1, 0).run(1).failures().values()).isEmpty();
   }

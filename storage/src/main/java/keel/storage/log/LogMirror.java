@@ -3,12 +3,14 @@ package keel.storage.log;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import keel.storage.StorageEnvironment;
 import keel.storage.disk.Disk;
 import keel.storage.file.DiskFiles;
+import keel.storage.file.FileFormat;
 import keel.storage.file.FileNames;
 import org.jspecify.annotations.Nullable;
 
@@ -17,12 +19,12 @@ import org.jspecify.annotations.Nullable;
  * would otherwise exist once, and all later edits of its site depend on it.
  *
  * <p>A mirror has the format and the offsets of its log. It holds only records that are durable in
- * the log, so a record that the log lacks proves damage and never a torn write. A save waits until
- * the mirror is durable too, and is refused if the mirror has no room for it. What an I/O error
- * leaves out is copied from the log later.
+ * the log, so a record that the log lacks proves damage and never a torn write. An edit, local or
+ * received, is confirmed only once the mirror is durable too, and is refused if the mirror has no
+ * room for it. What an I/O error leaves out is copied from the log later.
  *
  * <p>The tag in a mirror's name is the device id and a generation, which is random at each start
- * and changes before each save is acknowledged. So a copy of the directory that lacks a saved edit
+ * and changes before each edit is confirmed. So a copy of the directory that lacks a confirmed edit
  * can overwrite the log, but not the mirror.
  *
  * <p>The owner thread collects records, and the sync executor writes and syncs them. A worker
@@ -44,9 +46,9 @@ public final class LogMirror {
   /**
    * The records that one fsync of the log covers.
    *
-   * @param localEditEnd the end of the last local edit, or null if there is none
+   * @param editEnd the end of the last record with edits, or null if there is none
    */
-  record Batch(List<Extent> extents, @Nullable LogOffset localEditEnd, boolean hasEndRecord) {}
+  record Batch(List<Extent> extents, @Nullable LogOffset editEnd, boolean hasEndRecord) {}
 
   private static final int MAX_BATCH_BYTES = 1 << 20;
   private static final int MAX_UNSYNCED_RENAME_COUNT = 1 << 14;
@@ -58,14 +60,14 @@ public final class LogMirror {
   // Used on the owner thread.
   private List<Extent> extents = new ArrayList<>();
   private long collectedBytes;
-  private @Nullable LogOffset localEditEnd;
+  private @Nullable LogOffset editEnd;
   private boolean hasEndRecord;
 
   // Guarded by this.
   private final TreeMap<Long, MirrorFile> files = new TreeMap<>();
   private boolean isClosed;
 
-  /** Remote edits alone need no sync: until a local edit follows them, they can be fetched. */
+  /** Whether a failure has left a mirror incomplete. */
   private volatile boolean needsSync;
 
   LogMirror(Disk disk, int deviceId, int firstGeneration) {
@@ -139,10 +141,11 @@ public final class LogMirror {
     }
     extents.getLast().records.add(record);
     collectedBytes += record.length;
-    if (LogFormat.getType(record) == LogFormat.LOCAL_EDIT) {
-      localEditEnd = new LogOffset(sequence, offset + record.length);
+    int type = LogFormat.getType(record);
+    if (type != LogFormat.SYNC_MARKER && type != LogFormat.END) {
+      editEnd = new LogOffset(sequence, offset + record.length);
     }
-    hasEndRecord |= LogFormat.getType(record) == LogFormat.END;
+    hasEndRecord |= type == LogFormat.END;
   }
 
   /** Returns whether the log should be synced, so that the collected records leave the heap. */
@@ -152,21 +155,18 @@ public final class LogMirror {
 
   /** Removes the collected records, for an fsync of the log that is about to start. */
   Batch takeBatch() {
-    Batch batch = new Batch(extents, localEditEnd, hasEndRecord);
+    Batch batch = new Batch(extents, editEnd, hasEndRecord);
     extents = new ArrayList<>();
     collectedBytes = 0;
-    localEditEnd = null;
+    editEnd = null;
     hasEndRecord = false;
     return batch;
   }
 
-  /**
-   * Runs after the fsync that covers {@code batch} has succeeded. Fails only if it has a local
-   * edit. The remote edits after that are taken without room here, and may stay unmirrored.
-   */
+  /** Runs after the fsync that covers {@code batch} has succeeded. Fails only if it has an edit. */
   void writeBatch(Batch batch) throws IOException {
     appendBatch(batch);
-    LogOffset end = batch.localEditEnd;
+    LogOffset end = batch.editEnd;
     if (end != null) {
       for (var entry : getFilesBySequence().headMap(end.sequence, true).entrySet()) {
         long endOffset = entry.getKey() == end.sequence ? end.offset : Long.MAX_VALUE;
@@ -195,8 +195,8 @@ public final class LogMirror {
         needsSync = true;
       }
     }
-    // A local edit, like the next log, is usable only with all earlier records.
-    if (batch.localEditEnd != null || batch.hasEndRecord) {
+    // An edit, like the next log, is usable only with all earlier records.
+    if (batch.editEnd != null || batch.hasEndRecord) {
       for (MirrorFile file : files.values()) {
         try {
           file.renameIfExtended();
@@ -243,5 +243,15 @@ public final class LogMirror {
     }
     return files.computeIfAbsent(
         sequence, _ -> new MirrorFile(disk, new LogFormat(deviceId, sequence), firstGeneration));
+  }
+
+  /**
+   * Returns the first offset after the headers at which the files differ, or -1. A log and its
+   * mirror have different headers if two releases have created them.
+   */
+  public static int findRecordMismatch(byte[] mirrored, byte[] logged) {
+    int start = Math.min(FileFormat.HEADER_BYTES, Math.min(mirrored.length, logged.length));
+    int offset = Arrays.mismatch(mirrored, start, mirrored.length, logged, start, logged.length);
+    return offset < 0 ? -1 : start + offset;
   }
 }

@@ -125,13 +125,19 @@ public final class WriteAheadLog {
     return lastTicket;
   }
 
+  /**
+   * Returns whether every appended edit is synced in both the log and its renamed mirror. Saves,
+   * confirmations, receipts and exchange files all wait for this.
+   */
   public boolean isDurable() {
     return durableTicket == lastTicket;
   }
 
-  /** Makes room for {@code edits} and {@code extraBytes}. A failure changes nothing. */
+  /**
+   * Makes room for {@code edits} and {@code extraBytes} in both files. A failure changes nothing.
+   */
   public void reserveSpace(List<Edit> edits, int extraBytes) throws IOException {
-    reserveSpace(edits, extraBytes, false);
+    reserveSpace(edits, extraBytes, true);
   }
 
   private void reserveSpace(List<Edit> edits, int extraBytes, boolean includesMirror)
@@ -150,11 +156,6 @@ public final class WriteAheadLog {
     }
   }
 
-  /** As {@link #reserveSpace(List, int)}, for a local edit, which also needs room in the mirror. */
-  public void reserveMirroredSpace(List<Edit> edits, int extraBytes) throws IOException {
-    reserveSpace(edits, extraBytes, true);
-  }
-
   private void extendFiles(long minSize, boolean includesMirror) throws IOException {
     long size = Math.ceilDiv(minSize, MIN_EXTENSION_BYTES) * MIN_EXTENSION_BYTES;
     try {
@@ -168,12 +169,6 @@ public final class WriteAheadLog {
       throw e;
     }
     allocatedBytes = Math.max(allocatedBytes, size);
-    if (!includesMirror) {
-      try { // With this space, a start after a crash can complete the mirror on a full disk.
-        mirror.reserveSpace(getSequence(), size);
-      } catch (IOException ignored) { // A received edit has a second copy on its sender.
-      }
-    }
   }
 
   /**
@@ -215,7 +210,8 @@ public final class WriteAheadLog {
    *     checkpoint of another version may replace that state
    */
   public LogIndex.Segment rotate(long nextStartDigest) throws IOException {
-    reserveSpace(List.of(), 0);
+    // The end record holds no edit, and a checkpoint must be able to free a full disk.
+    reserveSpace(List.of(), 0, /* includesMirror= */ false);
     LogFormat next = new LogFormat(index.getFormat().deviceId(), getSequence() + 1);
     DiskFile created = disk.createFile(next.getFileName());
     LogFile nextFile;

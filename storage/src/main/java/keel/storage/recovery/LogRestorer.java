@@ -81,7 +81,11 @@ public record LogRestorer(Disk disk, int deviceId) {
     while (length > 0 && mirrored[length - 1] == 0) {
       length--;
     }
-    return Arrays.mismatch(mirrored, 0, length, logged, 0, Math.min(length, logged.length));
+    byte[] written = Arrays.copyOf(mirrored, length);
+    byte[] expected = Arrays.copyOf(logged, Math.min(length, logged.length));
+    return FileFormat.LOG.hasHeader(mirror.toString(), written)
+        ? LogMirror.findRecordMismatch(written, expected)
+        : Arrays.mismatch(written, expected);
   }
 
   private boolean isArchived(LogFormat log) throws IOException {

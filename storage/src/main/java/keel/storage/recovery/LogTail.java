@@ -66,7 +66,8 @@ public record LogTail(Disk disk) {
     byte[] logged = DiskFiles.readFileIfPresent(disk, format.getFileName());
     int end = skipRecords(format, FileFormat.HEADER_BYTES, mirrored, mirrored);
     if (logged != null
-        && (end == FileFormat.HEADER_BYTES || Arrays.mismatch(logged, mirrored) >= end)) {
+        && (end == FileFormat.HEADER_BYTES
+            || LogMirror.findRecordMismatch(mirrored, logged) >= end)) {
       end = skipRecords(format, end, mirrored, logged);
     }
     quarantineIfNonZero(mirror.toString(), end);

@@ -1,7 +1,6 @@
 package keel.storage.recovery;
 
 import java.io.IOException;
-import java.util.Arrays;
 import keel.storage.disk.Disk;
 import keel.storage.file.DiskFiles;
 import keel.storage.file.FileFormat;
@@ -29,7 +28,7 @@ enum MirrorState {
     if (mirrored == null || logged == null) {
       return COVERED;
     }
-    int mismatch = Arrays.mismatch(mirrored, logged);
+    int mismatch = LogMirror.findRecordMismatch(mirrored, logged);
     for (int offset = FileFormat.HEADER_BYTES; offset <= mismatch && mismatch < mirrored.length; ) {
       int byteCount = format.measureRecord(mirrored, offset);
       if (byteCount == 0) {

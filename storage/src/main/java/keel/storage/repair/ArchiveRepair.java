@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import keel.core.Difference;
 import keel.core.EditRange;
 import keel.core.FixedVersion;
@@ -148,15 +149,31 @@ final class ArchiveRepair {
   /**
    * Writes the intact blocks of the files that are replaced, so that they can fill the new gaps.
    */
-  void salvageReplacedFiles(SalvageWriter salvage) throws IOException {
+  void salvageReplacedFiles(UUID manualId) throws IOException {
+    SalvageWriter salvage = new SalvageWriter(disk, manualId);
+    boolean followsUnorderedBarrier = false;
     for (Piece piece : checkedPieces) {
+      followsUnorderedBarrier |= piece.inferredEdits != null && !piece.inferredEdits.isOrdered();
       if (piece.isReplaced) {
+        if (followsUnorderedBarrier && piece.damagedSegment != null) {
+          salvageInOwnOrder(piece.damagedSegment, manualId);
+        }
         forEachBlock(piece, salvage::addSteps);
       } else if (piece.ranges != null) {
         salvage.addSteps(List.of(new Barrier(piece.ranges.to())));
       }
     }
     salvage.finish(List.of());
+  }
+
+  /** With the predecessors that it lists, a file need not wait for history that may be lost. */
+  private void salvageInOwnOrder(ArchiveSegment segment, UUID manualId) throws IOException {
+    SiteRanges predecessors = new SiteRanges();
+    Failures.findDamage(
+        () -> predecessors.addEncoded(segment.openBlocks(disk).readPredecessors(disk)));
+    if (!predecessors.isEmpty()) {
+      SalvageWriter.writeSegment(disk, manualId, segment, predecessors);
+    }
   }
 
   /** Passes the intact edits in causal order, and a barrier for each gap or damaged block. */

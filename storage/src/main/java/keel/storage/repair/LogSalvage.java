@@ -107,6 +107,11 @@ final class LogSalvage {
     return intactEdits.isCoveredBy(version);
   }
 
+  /** Returns the edits of the intact records, including those of a composition. */
+  SiteRanges getIntactEdits() {
+    return intactEdits;
+  }
+
   long getEndDigest() {
     return endDigest;
   }

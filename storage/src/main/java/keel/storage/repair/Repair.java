@@ -19,7 +19,6 @@ import keel.storage.checkpoint.ManifestFile;
 import keel.storage.checkpoint.ReplyIndex;
 import keel.storage.composition.KeptCompositions;
 import keel.storage.disk.Disk;
-import keel.storage.file.BitErrorCorrector;
 import keel.storage.file.DiskFiles;
 import keel.storage.file.Failures;
 import keel.storage.file.FileFormat;
@@ -200,7 +199,7 @@ public final class Repair {
         }
       }
       if (!archive.problems.isEmpty()) {
-        archive.salvageReplacedFiles(new SalvageWriter(disk, manifest.manualId()));
+        archive.salvageReplacedFiles(manifest.manualId());
         archive.deleteUnusableCompositions();
       }
       new Checkpoint(
@@ -259,44 +258,21 @@ public final class Repair {
     return read.getFirst();
   }
 
-  /**
-   * As {@link #readCheckpoint}, after restoring spares and correcting flipped bits. The tables may
-   * be all that exists of the edits in a history gap.
-   */
+  /** As {@link #readCheckpoint}, after {@link TableCorrector}. */
   private @Nullable Checkpoint correctTables() throws IOException {
-    for (Map.Entry<String, String> table : damagedTables.entrySet()) {
-      if (!new SpareRestorer(disk, quarantine).restoreTable(table.getKey(), table.getValue())) {
-        BitErrorCorrector.correctFile(disk, table.getKey());
-      }
-    }
-    boolean hadNodeProblem = !nodeProblems.isEmpty();
+    new TableCorrector(disk, quarantine).correctTables(FileNames.CHECKPOINT);
     nodeProblems.clear();
     replyProblems.clear();
     damagedTables.clear();
-    Checkpoint checkpoint = readCheckpoint();
-    if (checkpoint != null && hadNodeProblem && nodeProblems.isEmpty()) {
-      // Wider damage can have the syndrome of one bit.
-      String problem = Failures.findDamage(() -> Scrubber.checkTreeHash(checkpoint.store()));
-      if (problem != null) {
-        nodeProblems.add(problem);
-      }
-    }
-    return checkpoint;
+    return readCheckpoint();
   }
 
   private List<RecordTable> openTable(String name) {
     List<RecordTable> intact = new ArrayList<>();
     String problem =
-        Failures.findDamage(
-            () -> {
-              RecordTable table = RecordTable.open(disk, name);
-              Scrubber.checkBlocks(disk, table.file);
-              intact.add(table);
-            });
+        Failures.findDamage(() -> intact.add(TableCorrector.openIntactTable(disk, name)));
     if (problem != null) {
-      FileNames.Numbered file = FileNames.parse(name);
-      boolean holdsReplies = file != null && file.kind() == FileNames.Kind.REPLIES;
-      (holdsReplies ? replyProblems : nodeProblems).add(problem);
+      (TableCorrector.isReplyTable(name) ? replyProblems : nodeProblems).add(problem);
       damagedTables.put(name, problem);
     }
     return intact;

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import keel.storage.archive.ArchiveSegment;
 import keel.storage.disk.Disk;
 import keel.storage.repair.SalvageFile.Barrier;
 import keel.storage.repair.SalvageFile.Salvaged;
@@ -27,6 +28,16 @@ final class SalvageWriter {
   SalvageWriter(Disk disk, UUID manualId) {
     this.disk = disk;
     this.manualId = manualId;
+  }
+
+  /** Writes edits that wait for {@code predecessors}, and hold back those of no other file. */
+  static void writeSegment(
+      Disk disk, UUID manualId, ArchiveSegment segment, SiteRanges predecessors)
+      throws IOException {
+    SalvageWriter branch = new SalvageWriter(disk, manualId);
+    branch.addSteps(List.of(new Barrier(predecessors)));
+    BlockSalvage.readDamagedFile(disk, segment, branch::addSteps);
+    branch.finish(List.of());
   }
 
   void addSteps(List<Step> added) throws IOException {

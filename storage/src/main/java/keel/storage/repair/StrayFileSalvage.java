@@ -17,9 +17,9 @@ import keel.core.FixedVersion;
 import keel.core.Version;
 import keel.storage.Manifest;
 import keel.storage.archive.ArchiveSegment;
-import keel.storage.archive.EditHistory;
 import keel.storage.checkpoint.Checkpoint;
 import keel.storage.checkpoint.ReplyIndex;
+import keel.storage.checkpoint.TableMirrors;
 import keel.storage.disk.Disk;
 import keel.storage.file.DiskFiles;
 import keel.storage.file.Failures;
@@ -64,6 +64,8 @@ record StrayFileSalvage(Disk disk, Manifest manifest) {
         disk.deleteFile(file.toString());
       }
       disk.syncDirectory();
+      correctTables(quarantine);
+      copies = readIntactCopies();
       // Its tables are salvaged even if its copy is damaged.
       Failures.findDamage(() -> checkpoints.set(0, Checkpoint.read(disk)));
       Checkpoint checkpoint = restoreLatestCheckpoint(checkpoints.getFirst(), copies);
@@ -71,6 +73,8 @@ record StrayFileSalvage(Disk disk, Manifest manifest) {
       checkpoints.removeIf(other -> other.store().liveTables().isEmpty());
       List<FileNames.Numbered> files = OrphanFiles.listFiles(disk, manifest.deviceId(), checkpoint);
       writeSalvageFiles(files, checkpoint, checkpoints);
+      new StrayHistory(disk, manifest, checkpoint, checkpoints).salvageFiles(files);
+      keepDamagedTables(checkpoint, quarantine);
       String names = files.stream().map(Object::toString).collect(Collectors.joining(" "));
       DiskFiles.replaceFile(disk, PENDING_LIST, names.getBytes(StandardCharsets.UTF_8));
       disk.syncDirectory();
@@ -86,6 +90,22 @@ record StrayFileSalvage(Disk disk, Manifest manifest) {
     disk.syncDirectory();
   }
 
+  /** Each copy's tables may be all that exists of some edits, whichever copy is continued. */
+  private void correctTables(Quarantine quarantine) throws IOException {
+    for (String spare : new TableMirrors(disk).listNames()) {
+      // An unfinished copy may have brought only the spare.
+      if (!disk.listFiles().contains(TableMirrors.getTableName(spare))) {
+        disk.renameFile(spare, TableMirrors.getTableName(spare));
+      }
+    }
+    List<String> names = new ArrayList<>(List.of(FileNames.CHECKPOINT));
+    FileNames.listNumbered(disk, FileNames.Kind.CHECKPOINT_COPY)
+        .forEach(copy -> names.add(copy.toString()));
+    for (String name : names) {
+      new TableCorrector(disk, quarantine).correctTables(name);
+    }
+  }
+
   /** Returns the copies of checkpoints whose tables can be opened, the oldest first. */
   private Map<FileNames.Numbered, Checkpoint> readIntactCopies() throws IOException {
     Map<FileNames.Numbered, Checkpoint> copies = new LinkedHashMap<>();
@@ -96,16 +116,38 @@ record StrayFileSalvage(Disk disk, Manifest manifest) {
     return copies;
   }
 
+  /** Recovery deletes the other copy's tables, whose edits are salvaged only if all are intact. */
+  private void keepDamagedTables(Checkpoint latest, Quarantine quarantine) throws IOException {
+    TableCorrector corrector = new TableCorrector(disk, quarantine);
+    for (FileNames.Numbered copy : FileNames.listNumbered(disk, FileNames.Kind.CHECKPOINT_COPY)) {
+      List<String> names = corrector.listTableNames(copy.toString());
+      names.removeAll(corrector.listTableNames(FileNames.CHECKPOINT));
+      names.removeIf(TableCorrector::isReplyTable);
+      names.retainAll(disk.listFiles());
+      String problem =
+          Failures.findDamage(
+              () -> {
+                for (String name : names) {
+                  TableCorrector.openIntactTable(disk, name);
+                }
+              });
+      if (problem != null
+          && !SiteRanges.subtract(
+                  Checkpoint.read(disk, copy.toString(), _ -> List.of()).readVersion(),
+                  latest.readVersion())
+              .isEmpty()) {
+        quarantine.addNote(
+            problem + "; edits that only its tables held are lost unless another peer has them");
+        quarantine.moveFiles(names);
+      }
+    }
+  }
+
   /** An interrupted copy may have replaced the current checkpoint, and not brought its tables. */
   private boolean hasAllTables() throws IOException {
-    List<String> tableNames = new ArrayList<>();
-    Checkpoint.read(
-        disk,
-        name -> {
-          tableNames.add(name);
-          return List.of();
-        });
-    return disk.listFiles().containsAll(tableNames);
+    return disk.listFiles()
+        .containsAll(
+            new TableCorrector(disk, new Quarantine(disk)).listTableNames(FileNames.CHECKPOINT));
   }
 
   /** Makes the latest checkpoint that has its tables the current one, and returns it. */
@@ -168,13 +210,8 @@ record StrayFileSalvage(Disk disk, Manifest manifest) {
               SiteRanges predecessors =
                   SiteRanges.decode(segment.openBlocks(disk).readPredecessors(disk));
               boolean isCovered = salvage.coversEdits(predecessors);
-              // The file may be the only copy of edits that the checkpoint holds only as state.
-              boolean fillsGap =
-                  !predecessors.isEmpty()
-                      && EditHistory.overlapsGap(
-                          SiteRanges.decode(segment.openBlocks(disk).getSummary()), latest.gaps());
-              if (!isCovered || fillsGap) {
-                writeWaitingSegment(segment, predecessors);
+              if (!isCovered) {
+                SalvageWriter.writeSegment(disk, manifest.manualId(), segment, predecessors);
               }
               if (predecessors.isEmpty() && file.number() > 1) {
                 reportUnknownPredecessors(file, version);
@@ -260,15 +297,6 @@ record StrayFileSalvage(Disk disk, Manifest manifest) {
                   + " does not list the edits that precede it; if its directory was copied only"
                   + " in part, its edits are shown without those until you copy the rest or a peer supplies them");
     }
-  }
-
-  /** Writes edits that wait for {@code predecessors}, and hold back those of no other file. */
-  private void writeWaitingSegment(ArchiveSegment segment, SiteRanges predecessors)
-      throws IOException {
-    SalvageWriter branch = new SalvageWriter(disk, manifest.manualId());
-    branch.addSteps(List.of(new SalvageFile.Barrier(predecessors)));
-    BlockSalvage.readDamagedFile(disk, segment, branch::addSteps);
-    branch.finish(List.of());
   }
 
   /**

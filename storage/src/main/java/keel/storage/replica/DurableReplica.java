@@ -173,13 +173,18 @@ public final class DurableReplica implements Replica {
    */
   public void requireSalvagedEdits() {
     salvage.applyEdits();
-    if (salvage.hasMetFullDisk()) {
+    StorageException met = failure != null ? failure : salvage.getStorageFailure();
+    if (met != null) {
+      String kept = " the edits of a repair; they are kept in " + disk;
       StorageException cause =
           new StorageException(
-              Code.DISK_FULL,
-              "the disk is too full to reapply the edits of a repair; they are kept in "
-                  + disk
-                  + ", so free some space elsewhere and start the peer again");
+              met.getCode(),
+              met.getCode() == Code.DISK_FULL
+                  ? "the disk is too full to reapply"
+                      + kept
+                      + ", so free some space elsewhere and start the peer again"
+                  : "cannot reapply" + kept + " for the next start: " + met.getMessage(),
+              met);
       fail(cause);
       log.close();
       throw cause;

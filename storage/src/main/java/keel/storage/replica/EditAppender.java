@@ -241,7 +241,7 @@ final class EditAppender {
             : ReplyIndex.encodeReply(idempotencyKey, receipt, pending.getInverses(), nowMillis);
     byte[] localFields = LogFormat.encodeLocalFields(dependencies, reply);
     try {
-      log.reserveMirroredSpace(edits, localFields.length);
+      log.reserveSpace(edits, localFields.length);
       log.appendEdits(edits, localFields);
     } catch (IOException | RuntimeException e) {
       pending.abort();

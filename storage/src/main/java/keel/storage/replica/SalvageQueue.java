@@ -48,7 +48,7 @@ final class SalvageQueue {
   private final StorageEnvironment environment;
   private final ReturnedEdits returnedEdits;
   private final List<String> notes;
-  private boolean hasMetFullDisk;
+  private @Nullable StorageException storageFailure;
 
   /** The replies whose edits the document does not hold, and so cannot undo. */
   private final List<byte[]> waitingReplies = new ArrayList<>();
@@ -130,9 +130,9 @@ final class SalvageQueue {
         .forEach(waitingReceipts::addReply);
   }
 
-  /** Returns whether a full disk has ever kept a step from being passed. */
-  boolean hasMetFullDisk() {
-    return hasMetFullDisk;
+  /** Returns the first failure of the disk that has kept a step from being passed, or null. */
+  @Nullable StorageException getStorageFailure() {
+    return storageFailure;
   }
 
   boolean mayFillHistoryGap() {
@@ -332,8 +332,8 @@ final class SalvageQueue {
   }
 
   private void recordFailure(@Nullable Throwable failure) {
-    hasMetFullDisk |=
-        failure instanceof StorageException cause
-            && cause.getCode() == StorageException.Code.DISK_FULL;
+    if (storageFailure == null && failure instanceof StorageException cause) {
+      storageFailure = cause;
+    }
   }
 }

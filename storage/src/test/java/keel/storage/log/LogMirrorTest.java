@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.List;
 import keel.core.Edit;
+import keel.core.Id;
 import keel.simulateddisk.MemoryDisk;
 import keel.storage.EditReceipt;
 import keel.storage.Fixtures;
@@ -138,10 +139,10 @@ class LogMirrorTest {
     saveInserts(runtime, replica, 1);
     disk.setCapacityBytes(disk.getUsedBytes() + 150_000);
 
-    // The sync of the first save puts the second save and the remote edit into one batch.
+    // The second save still waits for its sync when the remote edit fills the disk.
     var _ = submitInsert(replica, "first", null);
     var save = submitInsert(replica, "second", null);
-    replica.appendRemoteEdits(remoteEdits);
+    Fixtures.assertFails(Code.DISK_FULL, "full", () -> replica.appendRemoteEdits(remoteEdits));
     EditReceipt receipt = runtime.await(save);
 
     MemoryDisk damaged = disk.copyAfterPowerLoss(runtime.random);
@@ -150,19 +151,15 @@ class LogMirrorTest {
   }
 
   @Test
-  void saveIsRefusedIfAnUnsyncedEarlierLogHasNoRoomInItsMirror() {
+  void remoteEditIsInTheMirrorOnceItIsDurable() throws IOException {
     List<Edit> remoteEdits = createLargeRemoteEdit();
-    disk.setCapacityBytes(disk.getUsedBytes() + 150_000);
+    Id edit = remoteEdits.getLast().getId();
     replica.appendRemoteEdits(remoteEdits);
-    var _ = replica.writeCheckpoint();
-    assertThat(disk.listFiles()).contains("00000002-0.wal");
-    disk.setCapacityBytes(disk.getUsedBytes() + 80_000);
+    runtime.await(replica.flush());
 
-    Fixtures.assertFails(Code.DISK_FULL, "full", () -> saveInserts(runtime, replica, 1));
-
-    runtime.runAllTasks();
-    disk.setCapacityBytes(Long.MAX_VALUE);
-    saveInserts(runtime, replica, 1);
+    MemoryDisk damaged = disk.copyAfterPowerLoss(runtime.random);
+    damaged.deleteFile(LOG);
+    assertThat(open(runtime, damaged).getDocument().getVersion().contains(edit)).isTrue();
   }
 
   private List<Edit> createLargeRemoteEdit() {

@@ -25,6 +25,7 @@ import keel.simulateddisk.MemoryDisk;
 import keel.storage.EditReceipt;
 import keel.storage.Fixtures;
 import keel.storage.Replica;
+import keel.storage.StorageException;
 import keel.storage.TestRuntime;
 import keel.storage.archive.ArchiveSegment;
 import keel.storage.checkpoint.ReplyIndex;
@@ -62,11 +63,19 @@ class MixedCopiesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/start-on-full-disk-leaves-mirror-short.md",
-      withExceptions = AssertionError.class)
-  void receivedEditWithRoomForOneCopySurvivesAnOldCopy() throws IOException {
-    assertReceivedEditSurvivesAnOldCopy(20_000);
+  void receivedEditWithRoomForOneCopyIsRefusedUntilThereIsSpace() {
+    Replica colleague = join(runtime, replica, new MemoryDisk());
+    Id edit = runtime.await(submitInsert(colleague, "received", null)).edit();
+    disk.setCapacityBytes(disk.getUsedBytes() + 20_000);
+
+    Fixtures.assertFails(
+        StorageException.Code.DISK_FULL, "full", () -> sendEdits(runtime, colleague, replica));
+    assertThat(replica.getDocument().getVersion().contains(edit)).isFalse();
+
+    disk.setCapacityBytes(Long.MAX_VALUE);
+    sendEdits(runtime, colleague, replica);
+    runtime.await(replica.flush());
+    assertThat(replica.getDurableCounter(edit.site())).isEqualTo(edit.counter());
   }
 
   private void assertReceivedEditSurvivesAnOldCopy(int freeBytes) throws IOException {
