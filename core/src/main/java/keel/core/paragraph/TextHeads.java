@@ -26,6 +26,7 @@ import keel.core.state.PackedIds;
 import keel.core.state.SiteTable;
 import keel.core.text.Branch;
 import keel.core.text.Change;
+import keel.core.text.FamilyMarks;
 import keel.core.text.Heads;
 import keel.core.text.Lifetime;
 import keel.core.tree.Joins;
@@ -82,7 +83,11 @@ final class TextHeads implements Heads {
   private final Long2ObjectMap<List<Entry.TextSides>> disputedSidesByFamily =
       new Long2ObjectOpenHashMap<>(0);
 
+  private final Long2ObjectMap<FamilyMarks> marksByFamily = new Long2ObjectOpenHashMap<>(0);
+  private final SiteTable sites;
+
   TextHeads(NodeSource nodes, Joins joins, List<Node> families) {
+    sites = nodes.sites;
     for (Node family : families) {
       commonIds.put(family.id, new Int2LongOpenHashMap(4));
       changesByFamily.put(family.id, new Long2ObjectOpenHashMap<>());
@@ -237,6 +242,11 @@ final class TextHeads implements Heads {
   public List<Entry.TextSides> listDisputedSides(Node family) {
     return disputedSidesByFamily.computeIfAbsent(
         family.id, _ -> Heads.super.listDisputedSides(family));
+  }
+
+  @Override
+  public FamilyMarks getMarks(Node family) {
+    return marksByFamily.computeIfAbsent(family.id, _ -> new FamilyMarks(family, this, sites));
   }
 
   private Change computeChange(Node family, long id) {

@@ -6,7 +6,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** Decides which of the {@code branches} of {@code hunk}, given from the latest on, is shown. */
-record BranchRanking(List<Cell> hunk, List<Branch> branches) {
+record BranchRanking(List<Cell> hunk, BranchCells versions, List<Branch> branches) {
   /** What a version changed. A later spelling correction must not hide a corrected torque. */
   private enum ChangeKind {
     NUMBER,
@@ -26,15 +26,20 @@ record BranchRanking(List<Cell> hunk, List<Branch> branches) {
       return branches;
     }
     boolean hasDigit = hunk.stream().anyMatch(cell -> Words.hasDigit(cell.render()));
+    // The latest other branch is the first for all but the first.
+    List<Cell> seenByFirst =
+        hunk.stream().filter(cell -> cell.hasInsertionSeenBy(branches.getFirst())).toList();
     return branches.stream()
         .map(
-            branch ->
-                new Rank(
-                    branch,
-                    HunkMerger.hasGap(hunk, branch),
-                    !Cell.isIntact(hunk, branch),
-                    countDifferentBreaks(branch),
-                    hasDigit ? classifyChange(branch) : ChangeKind.OTHER))
+            branch -> {
+              List<Cell> own = versions.listCells(branch);
+              return new Rank(
+                  branch,
+                  HunkMerger.hasGap(own, branch),
+                  !Cell.isIntact(own, branch),
+                  countDifferentBreaks(own, branch),
+                  hasDigit ? classifyChange(own, seenByFirst, branch) : ChangeKind.OTHER);
+            })
         .sorted(
             Comparator.comparing(Rank::hasGap)
                 .thenComparing(Rank::isCut)
@@ -45,17 +50,17 @@ record BranchRanking(List<Cell> hunk, List<Branch> branches) {
         .toList();
   }
 
-  private long countDifferentBreaks(Branch branch) {
-    return hunk.stream()
+  private static long countDifferentBreaks(List<Cell> own, Branch branch) {
+    return own.stream()
         .filter(cell -> cell.kind == Cell.Kind.BREAK && cell.isIn(branch) != cell.isStored)
         .count();
   }
 
   /** Compares {@code branch} with the base that it shares with the latest other branch. */
-  private ChangeKind classifyChange(Branch branch) {
+  private ChangeKind classifyChange(List<Cell> own, List<Cell> seenByFirst, Branch branch) {
     Branch other = branches.get(branches.getFirst().head() == branch.head() ? 1 : 0);
-    List<String> words = listWords(cell -> cell.isIn(branch));
-    List<String> baseWords = listWords(cell -> cell.isInBase(branch, other));
+    List<String> words = listWords(own, cell -> cell.isIn(branch));
+    List<String> baseWords = listWords(seenByFirst, cell -> cell.isInBase(branch, other));
     if (listNumbers(words, 1).isEmpty()) {
       return ChangeKind.OTHER;
     }
@@ -67,9 +72,9 @@ record BranchRanking(List<Cell> hunk, List<Branch> branches) {
         : ChangeKind.WORD_AFTER_NUMBER;
   }
 
-  private List<String> listWords(Predicate<Cell> isPresent) {
+  private static List<String> listWords(List<Cell> cells, Predicate<Cell> isPresent) {
     StringBuilder text = new StringBuilder();
-    hunk.stream().filter(isPresent).forEach(cell -> text.append(cell.render()));
+    cells.stream().filter(isPresent).forEach(cell -> text.append(cell.render()));
     return Words.split(text.toString());
   }
 

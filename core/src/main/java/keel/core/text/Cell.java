@@ -3,6 +3,7 @@ package keel.core.text;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import keel.core.state.OrderKeys;
@@ -41,7 +42,7 @@ public final class Cell {
   /** Each hides a break while it exists. */
   private final List<Lifetime> joins;
 
-  private final boolean isCommon;
+  final boolean isCommon;
 
   /** The heads that have this cell, unless it is common. */
   private final BitSet holders;
@@ -265,6 +266,32 @@ public final class Cell {
 
   public boolean isChangedByMergeIn(Branch branch) {
     return listChanges().stream().anyMatch(each -> !each.isAuthored() && branch.hasSeen(each));
+  }
+
+  /** Moves {@code wordHolders}, the heads whose nearest cell is a word part, past this cell. */
+  void updateWordHolders(BitSet wordHolders, BitSet heads) {
+    if (isWordPart()) {
+      wordHolders.or(isCommon ? heads : holders);
+    } else {
+      wordHolders.andNot(isCommon ? heads : holders);
+    }
+  }
+
+  /** Reports no head if the cell is common. */
+  void forEachHolder(IntConsumer consumer) {
+    for (int head = holders.nextSetBit(0); head >= 0; head = holders.nextSetBit(head + 1)) {
+      consumer.accept(head);
+    }
+  }
+
+  /** Returns false if this cell is in no {@linkplain #isInBase base} of {@code branch}. */
+  boolean hasInsertionSeenBy(Branch branch) {
+    for (Lifetime copy : copies) {
+      if (branch.hasSeen(copy.insertion())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   public boolean isInAny(BitSet heads) {

@@ -1,6 +1,8 @@
 package keel.core.text;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import keel.core.state.Entry.Markup;
 import keel.core.state.Node;
 import keel.core.state.SiteTable;
@@ -26,6 +28,39 @@ public record DisputedMark(
       Branch branch, Node family, Markup markup, Heads heads, SiteTable sites) {
     DisputedMark mark = of(family, markup, MarkChange.listAll(family), heads, sites);
     return !mark.changes.isEmpty() && !mark.isIn(branch);
+  }
+
+  /**
+   * Calls {@link #setPresent} of each of {@code all} for {@code branch}, and leaves only the {@code
+   * marks} that pass {@code filter}. A part of a mark that fails it must fail it too.
+   */
+  static void selectVersions(
+      List<DisputedMark> all, Branch branch, List<Markup> marks, Predicate<Markup> filter) {
+    // Another mark matters only if it can keep one of these from being added.
+    List<DisputedMark> additions = new ArrayList<>(0);
+    Predicate<Markup> isRelevant =
+        markup ->
+            filter.test(markup)
+                || additions.stream()
+                    .anyMatch(each -> Markups.shareRange(each.markup, markup, each.sites));
+    List<DisputedMark> steps = new ArrayList<>(0);
+    for (DisputedMark mark : all.reversed()) {
+      if (!mark.isIn(branch)) {
+        steps.add(mark);
+      } else if (isRelevant.test(mark.markup)) {
+        steps.add(mark);
+        additions.add(mark);
+      }
+    }
+    marks.removeIf(isRelevant.negate());
+    for (DisputedMark mark : steps.reversed()) {
+      if (mark.isIn(branch)) {
+        mark.setPresent(marks, true);
+      } else {
+        Markups.eraseRange(marks, mark.markup, _ -> true, isRelevant, mark.family.text, mark.sites);
+      }
+    }
+    marks.removeIf(filter.negate());
   }
 
   private static DisputedMark of(

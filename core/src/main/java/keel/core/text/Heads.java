@@ -20,4 +20,7 @@ public interface Heads {
         .filter(entry -> !getChange(family, entry.winner()).isCommon())
         .toList();
   }
+
+  /** Returns the same object at each call for {@code family}. */
+  FamilyMarks getMarks(Node family);
 }

@@ -1,12 +1,18 @@
 package keel.core.text;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import keel.core.Mark;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
@@ -16,8 +22,43 @@ import keel.core.state.PackedIds;
 import keel.core.state.SiteTable;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the marks that the author of one version of a hunk had. */
-record HunkMarks(List<Cell> hunk, Heads heads, SiteTable sites) {
+/**
+ * Finds the marks that the author of one version of a hunk had. It indexes the hunk at the first
+ * mark, so one instance should serve all branches.
+ */
+final class HunkMarks {
+  /** Indexes the cells of the hunk that pass a filter, by family and on demand. */
+  private final class CellSelection {
+    private final Predicate<Cell> filter;
+    private final Long2ObjectMap<CellIndex> indexes = new Long2ObjectOpenHashMap<>(0);
+
+    CellSelection(Predicate<Cell> filter) {
+      this.filter = filter;
+    }
+
+    int countCharacters(Node family, Entry.Markup markup) {
+      return indexes
+          .computeIfAbsent(
+              family.id,
+              _ -> new CellIndex(hunk.stream().filter(filter).toList(), family.id, sites))
+          .countCharacters(markup);
+    }
+  }
+
+  private final List<Cell> hunk;
+  private final Heads heads;
+  private final SiteTable sites;
+  private final CellSelection storedCells = new CellSelection(cell -> cell.isStored);
+
+  /** By site, the first authored change of the hunk with each set of viewers. */
+  private @Nullable Int2ObjectMap<Map<@Nullable BitSet, Change>> firstChangesBySite;
+
+  HunkMarks(List<Cell> hunk, Heads heads, SiteTable sites) {
+    this.hunk = hunk;
+    this.heads = heads;
+    this.sites = sites;
+  }
+
   /** Returns the marks of {@code cells}, which {@code branch} has, with offsets in their text. */
   List<Mark> renderMarks(List<Cell> cells, Branch branch) {
     Map<Long, List<Entry.Markup>> marksByFamily = new HashMap<>();
@@ -26,7 +67,7 @@ record HunkMarks(List<Cell> hunk, Heads heads, SiteTable sites) {
     for (Cell cell : cells) {
       Node family = cell.range.family();
       for (Entry.Markup markup :
-          marksByFamily.computeIfAbsent(family.id, _ -> listMarks(family, branch))) {
+          marksByFamily.computeIfAbsent(family.id, _ -> listMarks(family, branch, cells))) {
         int from = offset + cell.text.getRank(markup.first(), sites);
         int to = offset + cell.text.getRankAfter(markup.last(), sites);
         if (from < to) {
@@ -41,61 +82,74 @@ record HunkMarks(List<Cell> hunk, Heads heads, SiteTable sites) {
     return List.copyOf(marks.values());
   }
 
-  /**
-   * Returns whether {@code markup} lies within the hunk, and its author added it to another version
-   * than that of {@code branch}: after a change of the hunk that the branch lacks.
-   */
-  boolean isOfOtherVersion(Node family, Entry.Markup markup, Branch branch) {
-    if (hunk.stream()
-        .flatMap(cell -> cell.listChanges().stream())
-        .noneMatch(
-            change ->
-                change.isAuthored()
-                    && PackedIds.getSiteIndex(change.id()) == PackedIds.getSiteIndex(markup.id())
-                    && change.id() < markup.id()
-                    && !branch.hasSeen(change))) {
-      return false;
-    }
-    int count =
-        hunk.stream()
-            .filter(cell -> cell.isStored && cell.range.family().id == family.id)
-            .mapToInt(cell -> Markups.countCharacters(markup, cell.text, sites))
-            .sum();
-    // An undo adds an older mark again, and so does a removal of a part of it.
-    return count > 0
-        && MarkResizes.listRanges(family).stream()
-            .noneMatch(range -> Markups.shareRange(range, markup, sites))
-        && count == Markups.countCharacters(markup, family.text, sites)
-        && family.<Entry.MarkTombstone>getList(EntryKind.MARK_TOMBSTONE).stream()
-            .noneMatch(
-                each ->
-                    Markups.haveSameFormat(Markups.getRemovedMarkup(each), markup)
-                        && (Markups.haveSameValue(each.markup(), markup)
-                            || !heads.getChange(family, each.id()).isSeenBy(branch.head())))
-        && hunk.stream()
-            .noneMatch(
-                cell ->
-                    cell.isIn(branch)
-                        && cell.isRemovedOrRestored()
-                        && Markups.countCharacters(markup, cell.text, sites) > 0);
+  /** Removes from {@code marks} those of other versions that cover a shown character. */
+  void removeHiddenMarks(Node family, Branch shown, List<Entry.Markup> marks) {
+    CellSelection shownCells = new CellSelection(cell -> cell.isShown);
+    marks.removeIf(
+        createOtherVersionFilter(family, shown)
+            .and(markup -> shownCells.countCharacters(family, markup) > 0));
   }
 
-  private List<Entry.Markup> listMarks(Node family, Branch branch) {
-    List<Entry.Markup> marks = new ArrayList<>(family.getList(EntryKind.MARK));
-    marks.removeIf(markup -> isOfOtherVersion(family, markup, branch));
-    for (Entry.MarkTombstone tombstone :
-        family.<Entry.MarkTombstone>getList(EntryKind.MARK_TOMBSTONE)) {
-      if (!heads.getChange(family, tombstone.id()).isSeenBy(branch.head())
-          && !Markups.isErasure(tombstone)
-          && marks.stream().noneMatch(other -> Markups.haveSameValue(other, tombstone.markup()))) {
-        marks.add(tombstone.markup());
+  /**
+   * Returns a test for the marks that lie within the hunk, and that their author added to another
+   * version than that of {@code branch}: after a change of the hunk that the branch lacks.
+   */
+  private Predicate<Entry.Markup> createOtherVersionFilter(Node family, Branch branch) {
+    CellSelection removedCells =
+        new CellSelection(cell -> cell.isIn(branch) && cell.isRemovedOrRestored());
+    return markup -> {
+      if (!followsUnseenChange(markup, branch)
+          || heads.getMarks(family).mayBeReinserted(markup, branch)) {
+        return false;
+      }
+      int count = storedCells.countCharacters(family, markup);
+      return count > 0
+          && count == Markups.countCharacters(markup, family.text, sites)
+          && removedCells.countCharacters(family, markup) <= 0;
+    };
+  }
+
+  private boolean followsUnseenChange(Entry.Markup markup, Branch branch) {
+    if (firstChangesBySite == null) {
+      firstChangesBySite = findFirstChanges();
+    }
+    for (Change change :
+        firstChangesBySite.getOrDefault(PackedIds.getSiteIndex(markup.id()), Map.of()).values()) {
+      if (change.id() < markup.id() && !branch.hasSeen(change)) {
+        return true;
       }
     }
-    MarkBackups.listLostMarks(family, sites).forEach(lost -> Markups.addIfAbsent(marks, lost));
+    return false;
+  }
+
+  private Int2ObjectMap<Map<@Nullable BitSet, Change>> findFirstChanges() {
+    Int2ObjectMap<Map<@Nullable BitSet, Change>> bySite = new Int2ObjectOpenHashMap<>();
+    for (Cell cell : hunk) {
+      for (Change change : cell.listChanges()) {
+        if (change.isAuthored()) {
+          bySite
+              .computeIfAbsent(PackedIds.getSiteIndex(change.id()), _ -> new HashMap<>())
+              .merge(change.seenBy(), change, (a, b) -> a.id() <= b.id() ? a : b);
+        }
+      }
+    }
+    return bySite;
+  }
+
+  /** Returns the marks of {@code branch} that cover a character of {@code cells}. */
+  private List<Entry.Markup> listMarks(Node family, Branch branch, List<Cell> cells) {
+    FamilyMarks entries = heads.getMarks(family);
+    List<Entry.Markup> marks = new ArrayList<>(family.getList(EntryKind.MARK));
+    marks.removeIf(createOtherVersionFilter(family, branch));
+    entries.addRemovedMarks(branch, marks);
+    entries.lostMarks.forEach(lost -> Markups.addIfAbsent(marks, lost));
     addHiddenMarks(family, branch, marks);
-    ResizedMark.listAll(family, heads, sites).forEach(mark -> mark.selectVersion(marks, branch));
-    DisputedMark.listAll(family, heads, sites)
-        .forEach(mark -> mark.setPresent(marks, mark.isIn(branch)));
+    entries.resizedMarks.forEach(mark -> mark.selectVersion(marks, branch));
+    if (!marks.isEmpty() || !entries.disputedMarks.isEmpty()) {
+      CellIndex index = new CellIndex(cells, family.id, sites);
+      Predicate<Entry.Markup> coversCell = markup -> index.countCharacters(markup) > 0;
+      DisputedMark.selectVersions(entries.disputedMarks, branch, marks, coversCell);
+    }
     return marks;
   }
 
@@ -105,6 +159,7 @@ record HunkMarks(List<Cell> hunk, Heads heads, SiteTable sites) {
    */
   void addHiddenMarks(Node family, Branch branch, List<Entry.Markup> marks) {
     LongSet hiddenAuthors = null;
+    CellSelection ownCells = new CellSelection(cell -> cell.isIn(branch));
     for (Entry.TextSides entry : heads.listDisputedSides(family)) {
       for (HiddenSide side : entry.sides()) {
         if (side.marks().isEmpty()
@@ -124,14 +179,9 @@ record HunkMarks(List<Cell> hunk, Heads heads, SiteTable sites) {
           if (first != null && last != null) {
             Entry.Markup markup =
                 new Entry.Markup(entry.id(), first, last, mark.type(), mark.attributes());
-            if (marks.stream().noneMatch(other -> Markups.shareRange(other, markup, sites))
-                && !DisputedMark.isRemovedIn(branch, family, markup, heads, sites)
-                && hunk.stream()
-                    .anyMatch(
-                        cell ->
-                            cell.isIn(branch)
-                                && cell.range.family().id == family.id
-                                && Markups.countCharacters(markup, cell.text, sites) > 0)) {
+            if (ownCells.countCharacters(family, markup) > 0
+                && marks.stream().noneMatch(other -> Markups.shareRange(other, markup, sites))
+                && !DisputedMark.isRemovedIn(branch, family, markup, heads, sites)) {
               marks.add(markup);
             }
           }

@@ -1,20 +1,42 @@
 package keel.core.text;
 
+import java.util.BitSet;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import keel.core.state.Entry;
-import keel.core.state.SiteTable;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the {@link MarkChange mark changes} whose sentence the merged text shows differently. Each
  * becomes a hidden side; the shown characters do not depend on marks.
  */
-record MarkConflicts(List<Cell> cells, Heads heads, SiteTable sites) {
+final class MarkConflicts {
   /** The cells of a number in {@code branch}, and those with its neighbours that are not shown. */
   private record Version(Branch branch, int from, int wordStart, int wordEnd, int to) {}
+
+  /**
+   * The indexes of cells, for one head.
+   *
+   * @param wordBounds the stored breaks, and the separators that are shown and that the head has
+   * @param sentenceBounds those of them that end a sentence
+   * @param differences the word parts that are either shown or in the head
+   */
+  private record HeadIndex(BitSet wordBounds, BitSet sentenceBounds, BitSet differences) {}
+
+  final List<Cell> cells;
+
+  private final Heads heads;
+  private final @Nullable HeadIndex[] headIndexes;
+
+  /** {@link Cell#isShown} must be final. */
+  MarkConflicts(List<Cell> cells, Heads heads) {
+    this.cells = cells;
+    this.heads = heads;
+    headIndexes = new HeadIndex[heads.size()];
+  }
 
   /**
    * Gives {@code marks} the state of {@code mark} in the shown version, and lists other changes.
@@ -37,12 +59,12 @@ record MarkConflicts(List<Cell> cells, Heads heads, SiteTable sites) {
     Branch winner =
         shown.stream()
             .filter(
-                branch ->
+                candidate ->
                     shown.stream()
                         .noneMatch(
-                            other ->
-                                mark.isIn(other) != mark.isIn(branch)
-                                    && mark.isChangedBy(other, branch)))
+                            rival ->
+                                mark.isIn(rival) != mark.isIn(candidate)
+                                    && mark.isChangedBy(rival, candidate)))
             .findFirst()
             .orElse(shown.getFirst());
     boolean isVisible = marked.stream().anyMatch(cell -> cell.isShown);
@@ -53,29 +75,35 @@ record MarkConflicts(List<Cell> cells, Heads heads, SiteTable sites) {
         versions.stream().noneMatch(each -> isShown(each.from, each.to, each.branch));
     for (Version version : versions) {
       Branch branch = version.branch;
-      boolean isOwnChange =
-          mark.isChangedBy(branch, winner)
-              && versions.stream()
-                  .noneMatch(
-                      other ->
-                          mark.isChangedBy(other.branch, branch)
-                              && !mark.isChangedBy(branch, other.branch));
+
       if (!shown.contains(branch)
           && marked.stream().anyMatch(cell -> cell.isIn(branch))
           && (mark.isIn(branch) != mark.isIn(winner) || !isVisible)
-          && (isOwnChange || (isCombined && isShown(version.from, version.wordEnd, branch)))) {
+          && (isOwnChange(mark, branch, winner, versions)
+              || (isCombined && isShown(version.from, version.wordEnd, branch)))) {
         addSide(version, winner, mark.listChanges(), hunks);
       }
     }
   }
 
+  private static boolean isOwnChange(
+      DisputedMark mark, Branch branch, Branch winner, List<Version> versions) {
+    return mark.isChangedBy(branch, winner)
+        && versions.stream()
+            .noneMatch(
+                other ->
+                    mark.isChangedBy(other.branch, branch)
+                        && !mark.isChangedBy(branch, other.branch));
+  }
+
   private Version findVersion(Branch branch, int first, int last) {
+    HeadIndex index = getHeadIndex(branch);
     return new Version(
         branch,
-        findRangeBound(first, -1, branch) + 1,
-        findWordBound(first, -1, branch) + 1,
-        findWordBound(last, 1, branch),
-        findRangeBound(last, 1, branch));
+        index.sentenceBounds.previousSetBit(first) + 1,
+        index.wordBounds.previousSetBit(first) + 1,
+        index.wordBounds.nextSetBit(last),
+        index.sentenceBounds.nextSetBit(last));
   }
 
   /**
@@ -130,33 +158,34 @@ record MarkConflicts(List<Cell> cells, Heads heads, SiteTable sites) {
         new Hunk(from, to, List.of(winner, version.branch), true, List.of(), List.of(), changes));
   }
 
-  /** Returns the index of the first sentence boundary that is shown and that {@code author} has. */
-  private int findRangeBound(int start, int step, Branch author) {
-    SentenceBoundaries boundaries = new SentenceBoundaries(cells, List.of(author));
-    int index = findWordBound(start, step, author);
-    while (0 <= index
-        && index < cells.size()
-        && !cells.get(index).isStoredBreak()
-        && !boundaries.isBoundary(index)) {
-      index = findWordBound(index + step, step, author);
+  private HeadIndex getHeadIndex(Branch branch) {
+    HeadIndex index = headIndexes[branch.head()];
+    if (index == null) {
+      index = createHeadIndex(branch);
+      headIndexes[branch.head()] = index;
     }
     return index;
   }
 
-  /** Returns the index of the first separator that is shown and that {@code author} has. */
-  private int findWordBound(int start, int step, Branch author) {
-    int index = start;
-    for (; 0 <= index && index < cells.size(); index += step) {
+  private HeadIndex createHeadIndex(Branch branch) {
+    SentenceBoundaries boundaries = new SentenceBoundaries(cells, List.of(branch));
+    HeadIndex result = new HeadIndex(new BitSet(), new BitSet(), new BitSet());
+    for (int index = 0; index < cells.size(); index++) {
       Cell cell = cells.get(index);
-      if (cell.isStoredBreak() || (!cell.isWordPart() && cell.isShown && cell.isIn(author))) {
-        break;
+      if (cell.isWordPart()) {
+        result.differences.set(index, cell.isShown != cell.isIn(branch));
+      } else if (cell.isStoredBreak() || (cell.isShown && cell.isIn(branch))) {
+        result.wordBounds.set(index);
+        result.sentenceBounds.set(index, cell.isStoredBreak() || boundaries.isBoundary(index));
       }
     }
-    return index;
+    result.wordBounds.set(cells.size());
+    result.sentenceBounds.set(cells.size());
+    return result;
   }
 
   private boolean isShown(int from, int to, Branch branch) {
-    return cells.subList(from, to).stream()
-        .allMatch(cell -> !cell.isWordPart() || cell.isShown == cell.isIn(branch));
+    int difference = getHeadIndex(branch).differences.nextSetBit(from);
+    return difference < 0 || difference >= to;
   }
 }

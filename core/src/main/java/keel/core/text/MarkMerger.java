@@ -2,13 +2,15 @@ package keel.core.text;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.Node;
 import keel.core.state.SiteTable;
-import keel.core.state.Text;
 
 /** Decides which marks the merged text of one family has. */
 final class MarkMerger {
@@ -17,50 +19,54 @@ final class MarkMerger {
   private final SiteTable sites;
   private final List<Entry.Markup> marks;
   private final List<Entry.Markup> lostMarks;
+  private final List<Entry.MarkTombstone> disputedTombstones;
 
   MarkMerger(Node family, Heads heads, SiteTable sites) {
     this.family = family;
     this.heads = heads;
     this.sites = sites;
     marks = new ArrayList<>(family.getList(EntryKind.MARK));
-    lostMarks = MarkBackups.listLostMarks(family, sites);
+    lostMarks = heads.getMarks(family).lostMarks;
+    disputedTombstones = listDisputedTombstones();
   }
 
-  /** Brings back the marks that were removed with {@code text}, which is shown again. */
-  void restoreMarks(Text text) {
-    for (Entry.MarkTombstone tombstone : listDisputedTombstones()) {
-      Entry.Markup markup = tombstone.markup();
-      if (!Markups.isErasure(tombstone) && Markups.countCharacters(markup, text, sites) > 0) {
-        Markups.addIfAbsent(marks, markup);
+  /** Brings back the marks that were removed with {@code cells}, which are shown again. */
+  void restoreMarks(List<Cell> cells) {
+    if (disputedTombstones.isEmpty() && lostMarks.isEmpty()) {
+      return;
+    }
+    CellIndex index = new CellIndex(cells, family.id, sites);
+    List<Entry.Markup> removed =
+        Stream.concat(
+                disputedTombstones.stream()
+                    .filter(tombstone -> !Markups.isErasure(tombstone))
+                    .map(Entry.MarkTombstone::markup),
+                lostMarks.stream())
+            .filter(markup -> index.countCharacters(markup) > 0)
+            .collect(Collectors.toCollection(ArrayList::new));
+    for (Cell cell : cells) {
+      for (Iterator<Entry.Markup> rest = removed.iterator(); rest.hasNext(); ) {
+        Entry.Markup markup = rest.next();
+        if (Markups.countCharacters(markup, cell.text, sites) > 0) {
+          Markups.addIfAbsent(marks, markup);
+          rest.remove();
+        }
       }
     }
-    lostMarks.stream()
-        .filter(markup -> Markups.countCharacters(markup, text, sites) > 0)
-        .forEach(markup -> Markups.addIfAbsent(marks, markup));
   }
 
   /** Gives the characters that {@code shown} shares with hidden versions only its own marks. */
   void showMarksOf(HunkMarks hunk, Branch shown) {
-
-    marks.removeIf(
-        markup ->
-            hunk.isOfOtherVersion(family, markup, shown)
-                && hunk.hunk().stream()
-                    .anyMatch(
-                        cell ->
-                            cell.isShown
-                                && cell.range.family().id == family.id
-                                && Markups.countCharacters(markup, cell.text, sites) > 0));
+    hunk.removeHiddenMarks(family, shown, marks);
     hunk.addHiddenMarks(family, shown, marks);
   }
 
   /** Also adds to {@code hunks} the versions whose {@link MarkChange} it reverts. */
   void addToPatch(Patch patch, MarkConflicts conflicts, List<Hunk> hunks) {
-    listDisputedTombstones().stream().filter(Markups::isErasure).forEach(this::applyErasure);
-    List<ResizedMark> resized = ResizedMark.listAll(family, heads, sites);
-    resized.forEach(mark -> mark.mergeVersions(marks, conflicts.cells()));
-    DisputedMark.listAll(family, heads, sites)
-        .forEach(mark -> conflicts.mergeMark(mark, marks, hunks));
+    disputedTombstones.stream().filter(Markups::isErasure).forEach(this::applyErasure);
+    List<ResizedMark> resized = heads.getMarks(family).resizedMarks;
+    resized.forEach(mark -> mark.mergeVersions(marks, conflicts.cells));
+    heads.getMarks(family).disputedMarks.forEach(mark -> conflicts.mergeMark(mark, marks, hunks));
     List<Entry.Markup> stored = family.getList(EntryKind.MARK);
     if (!marks.equals(stored)) {
       // Ids decide how equal ranges nest, so all resized marks are inserted again, in order.

@@ -3,8 +3,10 @@ package keel.core.text;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -93,8 +95,16 @@ public final class Markups {
    */
   public static List<Markup> subtractRange(
       Markup markup, Markup other, Text text, SiteTable sites) {
-    int start = text.getRank(other.first(), sites);
-    int end = text.getRankAfter(other.last(), sites);
+    return subtractRange(
+        markup,
+        text.getRank(other.first(), sites),
+        text.getRankAfter(other.last(), sites),
+        text,
+        sites);
+  }
+
+  private static List<Markup> subtractRange(
+      Markup markup, int start, int end, Text text, SiteTable sites) {
     List<Markup> parts = new ArrayList<>(2);
     if (text.getRank(markup.first(), sites) < start) {
       parts.add(copyWithRange(markup, markup.first(), text.getKey(start - 1)));
@@ -110,17 +120,48 @@ public final class Markups {
    */
   public static void eraseRange(
       List<Markup> marks, Markup erased, Predicate<Markup> filter, Text text, SiteTable sites) {
+    eraseRange(marks, erased, filter, _ -> true, text, sites);
+  }
+
+  /** As above, but keeps only the remainders that pass {@code remainderFilter}. */
+  static void eraseRange(
+      List<Markup> marks,
+      Markup erased,
+      Predicate<Markup> filter,
+      Predicate<Markup> remainderFilter,
+      Text text,
+      SiteTable sites) {
+    int start = text.getRank(erased.first(), sites);
+    int end = text.getRankAfter(erased.last(), sites);
+    Set<MarkValue> adjacentValues = null;
     for (int index = marks.size() - 1; index >= 0; index--) {
       Markup markup = marks.get(index);
       if (shareRange(markup, erased, sites) && filter.test(markup)) {
         marks.remove(index);
-        marks.addAll(
-            index,
-            subtractRange(markup, erased, text, sites).stream()
-                .filter(rest -> marks.stream().noneMatch(other -> haveSameValue(other, rest)))
-                .toList());
+        if (adjacentValues == null) {
+          adjacentValues = collectAdjacentValues(marks, start, end, text);
+        }
+        for (Markup rest : subtractRange(markup, start, end, text, sites).reversed()) {
+          if (adjacentValues.add(new MarkValue(rest)) && remainderFilter.test(rest)) {
+            marks.add(index, rest);
+          }
+        }
       }
     }
+  }
+
+  /** Returns the {@code marks} that adjoin the offsets from {@code start} to before {@code end}. */
+  private static Set<MarkValue> collectAdjacentValues(
+      List<Markup> marks, int start, int end, Text text) {
+    int[] before = start > 0 ? text.getKey(start - 1) : null;
+    int[] after = end < text.length() ? text.getKey(end) : null;
+    Set<MarkValue> values = new HashSet<>();
+    for (Markup markup : marks) {
+      if (Arrays.equals(markup.last(), before) || Arrays.equals(markup.first(), after)) {
+        values.add(new MarkValue(markup));
+      }
+    }
+    return values;
   }
 
   /**

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import keel.core.state.Node;
 import keel.core.state.OrderKeys;
 import keel.core.state.SiteTable;
@@ -101,12 +102,10 @@ final class PatchBuilder {
   }
 
   private void addMarks(List<Hunk> hunks) {
-    for (Cell cell : cells) {
-      MarkMerger marks = marksByFamily.get(cell.range.family().id);
-      if (marks != null && cell.isShown && cell.isRemovedOrRestored()) {
-        marks.restoreMarks(cell.text);
-      }
-    }
+    cells.stream()
+        .filter(cell -> cell.isShown && cell.isRemovedOrRestored())
+        .collect(Collectors.groupingBy(cell -> marksByFamily.get(cell.range.family().id)))
+        .forEach(MarkMerger::restoreMarks);
     for (Hunk hunk : hunks) {
       if (hunk.showsFirstSide() && hunk.sides().size() > 1) {
         HunkMarks hunkMarks = new HunkMarks(cells.subList(hunk.from(), hunk.to()), heads, sites);
@@ -115,9 +114,8 @@ final class PatchBuilder {
             .forEach(marks -> marks.showMarksOf(hunkMarks, hunk.sides().getFirst()));
       }
     }
-    marksByFamily
-        .values()
-        .forEach(marks -> marks.addToPatch(patch, new MarkConflicts(cells, heads, sites), hunks));
+    MarkConflicts conflicts = new MarkConflicts(cells, heads);
+    marksByFamily.values().forEach(marks -> marks.addToPatch(patch, conflicts, hunks));
   }
 
   /**

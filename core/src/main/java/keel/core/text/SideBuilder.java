@@ -41,6 +41,7 @@ final class SideBuilder {
   private final int[] upper;
   private final BitSet sideHeads = new BitSet();
   private @Nullable CharacterIndex characters;
+  private @Nullable BranchCells versions;
 
   SideBuilder(List<Cell> allCells, Hunk hunk, Heads heads, SiteTable sites) {
     this.hunk = hunk;
@@ -109,7 +110,7 @@ final class SideBuilder {
   private Set<VersionKey> collectListedVersions(List<Change> changes, LongSet continuedIds) {
     LongSet authors = new LongOpenHashSet();
     hunk.listHiddenSides().forEach(branch -> authors.add(findAuthor(branch, changes)));
-    Set<VersionKey> versions = new HashSet<>();
+    Set<VersionKey> keys = new HashSet<>();
     SideIndex index = null;
     for (Entry.TextSides entry : family.<Entry.TextSides>getList(EntryKind.TEXT_SIDE)) {
       if (!entry.isClosed()
@@ -118,10 +119,10 @@ final class SideBuilder {
           && overlapsHunk(entry)
           && hasAllShownWords(entry)) {
         index = index == null ? new SideIndex(family) : index;
-        index.listOpenSides(entry).forEach(side -> versions.add(createKey(side)));
+        index.listOpenSides(entry).forEach(side -> keys.add(createKey(side)));
       }
     }
-    return versions;
+    return keys;
   }
 
   private static boolean hasAnyAuthor(Entry.TextSides entry, LongSet authors) {
@@ -253,7 +254,8 @@ final class SideBuilder {
   }
 
   private List<Cell> listSideCells(Branch branch) {
-    List<Cell> own = new ArrayList<>(cells);
+    versions = versions == null ? new BranchCells(cells) : versions;
+    List<Cell> own = versions.listCells(branch);
     own.removeIf(cell -> !cell.isIn(branch));
     while (!own.isEmpty() && own.getFirst().kind == Cell.Kind.BREAK) {
       own.removeFirst();

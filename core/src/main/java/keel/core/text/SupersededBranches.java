@@ -1,11 +1,17 @@
 package keel.core.text;
 
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import keel.core.Hashes;
+import keel.core.state.PackedIds;
 
 /** Removes the versions of a hunk that add nothing to another version. */
 final class SupersededBranches {
@@ -14,22 +20,34 @@ final class SupersededBranches {
 
   private final List<Cell> hunk;
   private final List<Branch> branches;
-  private final List<KnownChange> changes = new ArrayList<>();
+  private final List<KnownChange> changes;
+  private final Map<Change, KnownChange> knownChanges = new HashMap<>();
   private final BitSet remaining = new BitSet();
 
   private SupersededBranches(List<Cell> hunk, List<Branch> branches) {
     this.hunk = hunk;
     this.branches = new ArrayList<>(branches);
     remaining.set(0, branches.size());
+    // The changes that the same heads have seen share one entry, as no rule tells them apart.
+    Map<Change, KnownChange> byViewers = new HashMap<>();
     for (Change change : collectChanges(hunk)) {
-      BitSet viewers = new BitSet(branches.size());
-      for (int index = 0; index < branches.size(); index++) {
-        if (branches.get(index).hasSeen(change)) {
-          viewers.set(index);
-        }
-      }
-      changes.add(new KnownChange(change, viewers));
+      knownChanges.put(
+          change,
+          byViewers.computeIfAbsent(
+              new Change(PackedIds.NONE, change.seenBy(), change.isAuthored()),
+              _ -> new KnownChange(change, findViewers(change))));
     }
+    changes = List.copyOf(byViewers.values());
+  }
+
+  private BitSet findViewers(Change change) {
+    BitSet viewers = new BitSet(branches.size());
+    for (int index = 0; index < branches.size(); index++) {
+      if (branches.get(index).hasSeen(change)) {
+        viewers.set(index);
+      }
+    }
+    return viewers;
   }
 
   /** Returns the other branches. The rules apply from the most certain to the least. */
@@ -51,21 +69,28 @@ final class SupersededBranches {
   private void removeUnchangedBranches() {
     // A tree edit has overridden the removal of a break, so the word across it must not stay whole.
     if (hunk.stream().anyMatch(Cell::isStoredBreak)) {
-      removeBranches(List.of(), this::lacksOnlyStoredBreaks);
+      Int2LongMap hashes = hashCellsWithoutStoredBreaks();
+      removeBranches(
+          List.of(),
+          (branch, other) ->
+              hashes.get(branch.head()) == hashes.get(other.head())
+                  && lacksOnlyStoredBreaks(branch, other));
     }
     List<KnownChange> authored = changes.stream().filter(each -> each.change.isAuthored()).toList();
     List<Change> authoredChanges = authored.stream().map(KnownChange::change).toList();
-    Set<Change> insertions = collectChanges(hunk.stream().filter(Cell::isPlainInsertion).toList());
+    List<KnownChange> insertions =
+        collectChanges(hunk.stream().filter(Cell::isPlainInsertion).toList()).stream()
+            .map(knownChanges::get)
+            .distinct()
+            .toList();
     // The version is their common base, as after an edit and its undo.
     removeBranches(
-        changes.stream().filter(each -> insertions.contains(each.change)).toList(),
+        insertions,
         (branch, other) ->
             isBase(branch, other)
                 && Cell.isIntact(hunk, other)
                 && !(branch.hasSeenAllOf(other, authoredChanges) && hasHiddenWord(branch, other)));
-    removeBranches(
-        changes.stream().filter(each -> insertions.contains(each.change)).toList(),
-        this::undoesHiddenSide);
+    removeBranches(insertions, this::undoesHiddenSide);
     // The version only stores a merge of changes that the other's author has seen too. Two merges
     // that show different sides both remain, as each may have dropped the other's hidden side.
     removeBranches(
@@ -146,6 +171,18 @@ final class SupersededBranches {
 
   private boolean hasHiddenWord(Branch branch, Branch other) {
     return hunk.stream().anyMatch(cell -> cell.isHiddenByMerge(branch, other));
+  }
+
+  /** Returns, by head, a hash that spares the comparison of most pairs of branches. */
+  private Int2LongMap hashCellsWithoutStoredBreaks() {
+    Int2LongOpenHashMap hashes = new Int2LongOpenHashMap();
+    for (int index = 0; index < hunk.size(); index++) {
+      long hash = Hashes.mix(index + 1L);
+      if (!hunk.get(index).isStoredBreak()) {
+        hunk.get(index).forEachHolder(head -> hashes.addTo(head, hash));
+      }
+    }
+    return hashes;
   }
 
   private boolean lacksOnlyStoredBreaks(Branch branch, Branch other) {

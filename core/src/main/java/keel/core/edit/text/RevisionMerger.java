@@ -3,7 +3,9 @@ package keel.core.edit.text;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import keel.core.edit.context.EditContext;
 import keel.core.edit.context.Revision;
@@ -18,6 +20,7 @@ import keel.core.state.Run;
 import keel.core.state.SiteTable;
 import keel.core.state.Text;
 import keel.core.text.Change;
+import keel.core.text.FamilyMarks;
 import keel.core.text.Heads;
 import keel.core.text.Lifetime;
 import keel.core.text.Markups;
@@ -45,6 +48,7 @@ final class RevisionMerger implements Heads {
   private final EditContext edit;
   private final SiteTable sites;
   private final TextMerger merger;
+  private final Map<Long, FamilyMarks> marksByFamily = new HashMap<>(0);
   private long othersId;
   private long othersTimestamp;
   private final List<Fragment> fragments = new ArrayList<>();
@@ -85,6 +89,11 @@ final class RevisionMerger implements Heads {
                             || Arrays.equals(each.markup().last(), TextRange.MIN_KEY)))
         ? createChange(edit.isNew(id) ? CLIENT : OTHERS, id)
         : Change.COMMON;
+  }
+
+  @Override
+  public FamilyMarks getMarks(Node family) {
+    return marksByFamily.computeIfAbsent(family.id, _ -> new FamilyMarks(family, this, sites));
   }
 
   /** Adds the next part of the revision, which others may have split since. */

@@ -1,0 +1,74 @@
+package keel.core.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.function.BiConsumer;
+import java.util.function.IntFunction;
+import keel.core.document.DocumentSnapshot;
+import keel.core.scenario.ContendedHistory.Shape;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** How the work of reading a contended paragraph grows with 4 times its authors or edits. */
+class ContendedCostTest {
+  /** Linear work, with a logarithm and the variation between two random histories. */
+  private static final int LINEAR_RATIO = 7;
+
+  /** The rest is linear, but a merge tests for each head and change whether it has seen that. */
+  private static final int HEAD_RATIO = 11;
+
+  @SuppressWarnings("ImmutableEnumChecker") // The functions have no state.
+  enum Read implements IntFunction<Runnable> {
+    TEXT_OF_MANY_HEADS(16, HEAD_RATIO, size -> editOffline(Shape.TOKENS, size, 20), Read::readText),
+    MARKS_OF_MANY_HEADS(
+        16, HEAD_RATIO, size -> editOffline(Shape.MARKED_TOKENS, size, 40), Read::readText),
+    LINES_OF_MANY_HEADS(
+        16, HEAD_RATIO, size -> editOffline(Shape.LOG_LINES, size, 4), Read::readText),
+    LINES_OF_LONG_BRANCHES(
+        30, LINEAR_RATIO, size -> editOffline(Shape.LOG_LINES, 4, size), Read::readText);
+
+    final int size;
+    final int maxRatio;
+    private final IntFunction<ContendedHistory> factory;
+    private final BiConsumer<Peer, DocumentSnapshot> action;
+
+    Read(
+        int size,
+        int maxRatio,
+        IntFunction<ContendedHistory> factory,
+        BiConsumer<Peer, DocumentSnapshot> action) {
+      this.size = size;
+      this.maxRatio = maxRatio;
+      this.factory = factory;
+      this.action = action;
+    }
+
+    @Override
+    public Runnable apply(int scaledSize) {
+      Peer hub = factory.apply(scaledSize).hub;
+      hub.restart();
+      DocumentSnapshot snapshot = hub.document.createSnapshot();
+      return () -> action.accept(hub, snapshot);
+    }
+
+    private static ContendedHistory editOffline(Shape shape, int authorCount, int actionCount) {
+      return new ContendedHistory(shape, authorCount, 1).addConcurrentRounds(1, actionCount);
+    }
+
+    private static void readText(Peer hub, DocumentSnapshot snapshot) {
+      snapshot.getNode(hub.getId("p"));
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void workIsBounded(Read read) throws ClassNotFoundException {
+    WorkCounter.measureWork(read, read.size); // Loads the classes.
+    WorkCounter.Work small = WorkCounter.measureWork(read, read.size);
+    WorkCounter.Work large = WorkCounter.measureWork(read, 4 * read.size);
+
+    assertThat(small.callCount()).isPositive();
+    assertThat(large.callCount()).isLessThan(read.maxRatio * small.callCount());
+    assertThat(large.allocatedBytes()).isLessThan(read.maxRatio * small.allocatedBytes());
+  }
+}
