@@ -20,6 +20,8 @@ import keel.testkit.checker.rules.Verdict;
 import keel.testkit.checker.rules.Verdict.Rule;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each rule on a small history that breaks it, and on the nearest one that a fault excuses. */
 class HistoryCheckerTest {
@@ -65,6 +67,31 @@ class HistoryCheckerTest {
   @Test
   void emptyHistoryDoesNotPass() {
     assertThat(checkHistory().hasPassed()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5000, false", "1500, true"})
+  void runWithoutAFinalExportDoesNotPass(long exportMillis, boolean isSettled) {
+    addEdit(0, 0, TYPING);
+    addEdit(1, 1, TYPING);
+    history
+        .snapshots()
+        .add(
+            new Snapshot(
+                0,
+                exportMillis,
+                exportMillis + 1,
+                isSettled,
+                createTexts(0),
+                Map.of(),
+                List.of(),
+                List.of()));
+    addHeal(2000, Map.of("digest", List.of(0, 1, 2)));
+
+    assertViolations();
+    assertThat(checkHistory().formatReport())
+        .contains("OPEN P1 no acknowledged edit is lost", "not checked")
+        .endsWith("FAILED");
   }
 
   @Test

@@ -248,7 +248,8 @@ class RevocationTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void memberWithConcurrentRevocationsLinksToALaterDevice(boolean isMemberDialing) throws Exception {
+  void memberWithConcurrentRevocationsLinksToALaterDevice(boolean isMemberDialing)
+      throws Exception {
     PeerProcess office = startPeer("office");
     String invitation = createInvitation(office);
     PeerProcess dock = startPeer("dock", "--join", invitation);

@@ -19,6 +19,16 @@ import keel.testkit.checker.rules.Verdict.Rule;
  * reported.
  */
 public final class HistoryChecker {
+  private static final List<Rule> FINAL_EXPORT_RULES =
+      List.of(
+          Rule.NO_LOST_EDIT,
+          Rule.NO_EXTRA_EDIT,
+          Rule.VALID_TREE,
+          Rule.EXPLAINED_STATE,
+          Rule.MOVE_SURVIVES,
+          Rule.AUTHORED_WORDS,
+          Rule.SIBLING_ORDER);
+
   private final History history;
   private final long healLimitMillis;
   private final EditIndex index;
@@ -36,6 +46,7 @@ public final class HistoryChecker {
     checker.checkAvailability();
     checker.checkHeals();
     checker.checkSnapshots();
+    checker.checkFinalExport();
     checker.checkProbes();
     checker.checkReplays();
     checker.checkPageReads();
@@ -161,6 +172,18 @@ public final class HistoryChecker {
             .max()
             .orElse(0));
     verdict.putFigure("edits that only a replaced disk held", discardedTokens.cardinality());
+  }
+
+  /** Only an export that follows the last edit can show that none is lost or doubled. */
+  private void checkFinalExport() {
+    long lastSendMillis =
+        history.edits().stream().mapToLong(EditRecord::sendMillis).max().orElse(0);
+    if (history.snapshots().stream()
+        .noneMatch(snapshot -> snapshot.isSettled() && snapshot.startMillis() >= lastSendMillis)) {
+      for (Rule rule : FINAL_EXPORT_RULES) {
+        verdict.addOmission(rule, "no export of a healed peer was parsed after the last edit");
+      }
+    }
   }
 
   private void checkProbes() {

@@ -43,6 +43,15 @@ public final class Verdict {
     long checkCount;
     long violationCount;
     final List<String> examples = new ArrayList<>();
+
+    /** Why the checks are incomplete, or "". */
+    String omission = "";
+
+    String formatStatus() {
+      return violationCount > 0
+          ? "FAIL"
+          : !omission.isEmpty() ? "OPEN" : checkCount > 0 ? "ok" : "none";
+    }
   }
 
   private final Map<Rule, Tally> tallies = new EnumMap<>(Rule.class);
@@ -59,6 +68,11 @@ public final class Verdict {
     }
   }
 
+  /** Records that a necessary check of {@code rule} did not run, which fails the verdict. */
+  synchronized void addOmission(Rule rule, String reason) {
+    getTally(rule).omission = reason;
+  }
+
   synchronized void putFigure(String name, Object value) {
     figures.put(name, value);
   }
@@ -73,8 +87,9 @@ public final class Verdict {
   }
 
   /** A run that acknowledged no edit or compared no exports has shown nothing, so it fails. */
-  public boolean hasPassed() {
+  public synchronized boolean hasPassed() {
     return listViolatedRules().isEmpty()
+        && tallies.values().stream().allMatch(tally -> tally.omission.isEmpty())
         && getCheckCount(Rule.NO_LOST_EDIT) > 0
         && getCheckCount(Rule.CONVERGENCE) > 0;
   }
@@ -84,10 +99,13 @@ public final class Verdict {
     figures.forEach((name, value) -> report.append(name + ": " + value + "\n"));
     for (Rule rule : Rule.values()) {
       Tally tally = getTally(rule);
-      String status = tally.violationCount > 0 ? "FAIL" : tally.checkCount > 0 ? "ok" : "none";
       report.append(
           "%-4s %-58s %,d checks, %,d violations\n"
-              .formatted(status, rule.description, tally.checkCount, tally.violationCount));
+              .formatted(
+                  tally.formatStatus(), rule.description, tally.checkCount, tally.violationCount));
+      if (!tally.omission.isEmpty()) {
+        report.append("       not checked: " + tally.omission + "\n");
+      }
       tally.examples.forEach(example -> report.append("       " + example + "\n"));
     }
     return report.append(hasPassed() ? "PASSED" : "FAILED").toString();
