@@ -44,6 +44,7 @@ the [docs](../README.md) describe the present product. Notes on single faults ar
 - [Heals and faults on 150 machines with shared Wi-Fi](heal-on-wifi.md)
 - [The bytes of a heavy shift in format 4](heavy-shift-bytes.md)
 - [Where a heal spends its time](heal-time.md)
+- [Where the time goes in 0.4.0: 150 peers on shared Wi-Fi](where-the-time-goes-0.4.0.md)
 - [The HTTP server and the export](http-server.md)
 - [Which JIT compiler a peer uses](jvm-compiler.md)
 - [Collector, heap and compiler settings](jvm-memory.md)
