@@ -37,7 +37,7 @@ dropped unmeasured. The jars are now in `lib/word`, behind `PoiClassLoader`. A s
   with Keel's "Table 2-1". A fixed heading number would be wrong after the first move, so a changed one is reported.
 - **A caption between two tables stays a paragraph.** Both conventions exist, and a wrong title gives the wrong torque.
 - **Only a reference to a number is live.** A `REF` to text may quote a value, and Keel would word it differently.
-- **Raised text is an exponent** if it has at most 4 characters and is 2 points off the paragraph's first run. The first rule
+- **Raised text is an exponent** if it is one word and 2 points off the paragraph's first run. The first rule
   ignored that run, and would have made "120" in a raised line "1²⁰".
 - **`danger`** is not in DocBook 5.0, and the XML export turned it into plain paragraphs. It now writes `<warning remap="danger">`.
 - Rejected for now: tracked changes as conflicts, which needs a merge rule; and comments as Keel's comments, whose authors nobody has signed.

@@ -44,6 +44,14 @@ final class WordFixture {
     return this;
   }
 
+  WordFixture addCustomXml(String itemId, String content) {
+    entries.put("word/itemProps.xml", "<datastoreItem itemID='" + itemId + "'/>");
+    entries.put(
+        "word/_rels/item.xml.rels",
+        formatRelationships(formatRelationship("properties", "customXmlProps", "itemProps.xml")));
+    return addFile("item", "customXml", "item.xml", content);
+  }
+
   /** Defines the list 1. Each of {@code levels} is a format, a space and a template. */
   WordFixture addNumbering(String... levels) {
     StringBuilder definition = new StringBuilder();

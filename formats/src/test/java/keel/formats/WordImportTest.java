@@ -318,7 +318,10 @@ class WordImportTest {
     assertThat(printManual(manual))
         .contains("Drain.^([1]) [1] Dry threads.", "Table 4 Torques")
         .contains("Repeat Step 2 with 85 Nm^([1]) of Table 4, “Torques”, not 3");
-    assertThat(manual.warnings()).singleElement().asString().contains("“3” has no target");
+    assertThat(manual.warnings())
+        .satisfiesExactly(
+            warning -> assertThat(warning).contains("“9” now has the number 2"),
+            warning -> assertThat(warning).contains("“3” has no target"));
   }
 
   @Test

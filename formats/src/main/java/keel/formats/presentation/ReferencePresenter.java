@@ -339,8 +339,25 @@ public final class ReferencePresenter {
                     findOtherFile(element), () -> describeMissing(element));
     if (target != null && target.node().state() == NodeState.DELETED) {
       text = "[missing: " + text + "]";
+    } else if (target != null && endTerm == null) {
+      text += describeFootnoteSection(element, target);
     }
     return createWords((isBranch ? " Go to " + text : text) + describeExclusion(target), link);
+  }
+
+  /** Each section counts its own footnotes, so the number of another one's needs that section. */
+  private String describeFootnoteSection(Markup reference, Targets.Target target) {
+    Mark mark = target.mark();
+    if (mark == null
+        || !Profile.FOOTNOTES.contains(mark.type())
+        || mark.attributes().containsKey("label")
+        || presenter.omitsNumbers) {
+      return "";
+    }
+    NodeView section = tree.findSection(target.node());
+    return section.id().equals(tree.findSection(reference.holder()).id())
+        ? ""
+        : " in " + describeTarget(new Targets.Target(section, null));
   }
 
   /** Returns whether {@code target} is a footnote or warning, which applies where it is named. */

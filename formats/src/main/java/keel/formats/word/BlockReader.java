@@ -78,13 +78,20 @@ final class BlockReader {
 
   private void addBlocks(WordElement parent, boolean allowsSections, List<Block> blocks)
       throws IOException {
-    for (WordElement child : parent.children()) {
+    for (WordElement child : joinDropCaps(parent.children())) {
       switch (child.name()) {
         case "p" -> readParagraph(child, allowsSections, blocks);
         case "tbl" -> {
+          if (conversion.styles.hasToggle(
+              child.getChild("tblPr").getChild("tblStyle").getValue())) {
+            conversion.report.addWarning(
+                "the capitals, struck or hidden text of a table style are left out");
+          }
           XmlNode table = new TableReader(this, conversion.report).readTable(child);
           if (table != null) {
-            int indent = child.getChild("tblPr").getChild("tblInd").parseInteger("w", 0);
+            int indent =
+                WordElement.parseTwips(
+                    child.getChild("tblPr").getChild("tblInd").getAttribute("w"));
             blocks.add(new Block(table, Kind.OTHER, 0, null, indent + CELL_MARGIN));
           }
         }
@@ -99,6 +106,41 @@ final class BlockReader {
         default -> addBlocks(child, allowsSections, blocks);
       }
     }
+  }
+
+  /** Word stores a drop cap as a paragraph of its own, before the rest of its word. */
+  private static List<WordElement> joinDropCaps(List<WordElement> elements) {
+    List<WordElement> result = new ArrayList<>();
+    int dropCapIndex = -1;
+    for (WordElement element : elements) {
+      if (element.name().equals("p") && dropCapIndex >= 0) {
+        List<WordElement> content = new ArrayList<>();
+        // The frame lowers its letter, which is no subscript.
+        for (WordElement child : result.remove(dropCapIndex).children()) {
+          if (!child.name().equals("pPr")) {
+            content.add(removePosition(child));
+          }
+        }
+        content.addAll(element.children());
+        result.add(element.withChildren(content));
+        dropCapIndex = -1;
+      } else {
+        String dropCap = element.getChild("pPr").getChild("framePr").getAttribute("dropCap");
+        if (!element.name().startsWith("bookmark")) {
+          dropCapIndex = dropCap.equals("drop") || dropCap.equals("margin") ? result.size() : -1;
+        }
+        result.add(element);
+      }
+    }
+    return result;
+  }
+
+  private static WordElement removePosition(WordElement element) {
+    return element.withChildren(
+        element.children().stream()
+            .filter(child -> !child.name().equals("position"))
+            .map(BlockReader::removePosition)
+            .toList());
   }
 
   private void readParagraph(WordElement paragraph, boolean allowsSections, List<Block> blocks)
@@ -136,6 +178,12 @@ final class BlockReader {
             "automatic numbers that Keel cannot continue become fixed text");
       }
       marker = null;
+    }
+    if (marker != null
+        && !marker.symbol().isEmpty()
+        && styleType.isEmpty()
+        && !paragraph.collectText().isEmpty()) {
+      content.addText(marker.symbol() + " ", List.of());
     }
     inlineReader.readParagraph(paragraph, content);
     List<XmlNode> lines = content.buildLines();
@@ -199,7 +247,7 @@ final class BlockReader {
 
   private boolean isTextHidden(WordElement paragraph, String styleId) {
     return paragraph.listChildren("r").stream()
-        .map(run -> conversion.styles.resolveProperties(run.getChild("rPr"), "rPr", styleId))
+        .map(run -> conversion.styles.resolveRunProperties(run.getChild("rPr"), styleId))
         .allMatch(properties -> properties.findProperty("vanish").isEnabled());
   }
 
@@ -221,8 +269,8 @@ final class BlockReader {
   private static int findIndent(Styles.Properties properties, Numbering.@Nullable Marker marker) {
     List<WordElement> lists = new ArrayList<>(properties.lists());
     lists.add(1, marker == null ? WordElement.ABSENT : marker.properties());
-    String indent = new Styles.Properties(lists).findAttribute("ind", "left", "start");
-    return indent.matches("-?[0-9]{1,8}") ? Integer.parseInt(indent) : 0;
+    return WordElement.parseTwips(
+        new Styles.Properties(lists).findAttribute("ind", "left", "start"));
   }
 
   private static XmlNode joinLines(String name, List<XmlNode> lines) {

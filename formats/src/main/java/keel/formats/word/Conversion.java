@@ -31,6 +31,9 @@ final class Conversion {
   /** The text of each comment, by its id. */
   final Map<String, String> comments = new HashMap<>();
 
+  /** By the element name of the notes. */
+  final Map<String, NoteNumbers> noteNumbers = new HashMap<>();
+
   private final Path file;
   private final Part mainPart;
   private final Revisions revisions;
@@ -47,15 +50,21 @@ final class Conversion {
   }
 
   ImportedManual convertDocument() throws IOException {
-    WordElement document = revisions.resolveChanges(WordElement.parsePart(mainPart));
+    BoundControls controls = new BoundControls(mainPart, report);
+    WordElement document =
+        revisions.resolveChanges(WordElement.parsePart(mainPart, controls::resolveControl));
     if (!document.name().equals("document")) {
       throw new ImportException(
           "%s: the main part is %s, expected a Word document"
               .formatted(file, mainPart.getFileName()));
     }
-    for (String type : List.of("footnotes", "endnotes")) {
-      for (Part part : mainPart.listRelatedParts(type)) {
-        for (WordElement note : revisions.resolveChanges(WordElement.parsePart(part)).children()) {
+    for (String type : List.of("footnote", "endnote")) {
+      noteNumbers.put(type, new NoteNumbers(type, document, report));
+      for (Part part : mainPart.listRelatedParts(type + "s")) {
+        for (WordElement note :
+            revisions
+                .resolveChanges(WordElement.parsePart(part, controls::resolveControl))
+                .children()) {
           notes.put(note.name() + note.getAttribute("id"), new Note(part, note));
         }
       }
@@ -70,7 +79,7 @@ final class Conversion {
         Sections.buildArticle(
             defaultTitle, new BlockReader(this, mainPart, true).readStory(document), this);
     listNumbers.numberLists(article);
-    references.resolveReferences(article);
+    references.resolveReferences(article, listNumbers);
     return TreeImporter.importDocBook(article, pictures, report.listWarnings());
   }
 

@@ -14,6 +14,10 @@ final class InlineBuilder {
     static final Format STRIKETHROUGH = new Format("phrase", "revisionflag", "deleted");
     static final Format SUPERSCRIPT = new Format("superscript", "", "");
     static final Format SUBSCRIPT = new Format("subscript", "", "");
+
+    boolean isScript() {
+      return equals(SUPERSCRIPT) || equals(SUBSCRIPT);
+    }
   }
 
   /** The names of the bookmarks that start in the paragraph. */

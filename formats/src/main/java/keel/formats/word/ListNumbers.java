@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import keel.formats.presentation.Numeral;
 import keel.formats.word.Numbering.Marker;
 import keel.formats.xml.XmlNode;
@@ -14,6 +15,7 @@ import keel.formats.xml.XmlNode;
  */
 final class ListNumbers {
   private final IdentityHashMap<XmlNode, Marker> markers = new IdentityHashMap<>();
+  private final IdentityHashMap<XmlNode, String> paths = new IdentityHashMap<>();
   private final List<XmlNode> outermostLists = new ArrayList<>();
   private final ImportReport report;
 
@@ -27,10 +29,29 @@ final class ListNumbers {
 
   void numberLists(XmlNode root) {
     numberDescendants(root, 0, "", false);
+  }
+
+  /** Returns the numbers of {@code item} at each level in Word; none if it is no numbered item. */
+  List<String> listWordNumbers(XmlNode item) {
+    return paths.containsKey(item) ? getMarker(item).levelNumbers() : List.of();
+  }
+
+  /** Returns the number by which a reference names {@code item} in Keel, such as "2.b", or "". */
+  String getPath(XmlNode item) {
+    return paths.getOrDefault(item, "");
+  }
+
+  /**
+   * Converts the numbered lists but those that hold one of {@code plainItems}, which are no steps.
+   */
+  void createProcedures(Set<XmlNode> plainItems) {
     boolean isContinued = false;
     for (XmlNode list : outermostLists.reversed()) {
       if (!isContinued
-          && list.findFirst(node -> node.name.equals("orderedlist") && !node.attributes.isEmpty())
+          && list.findFirst(
+                  node ->
+                      plainItems.contains(node)
+                          || (node.name.equals("orderedlist") && !node.attributes.isEmpty()))
               == null) {
         convertToSteps(list, "procedure");
       }
@@ -58,6 +79,7 @@ final class ListNumbers {
       }
       String own = Numeral.formatOrdinal(marker.ordinal(), marker.numeration());
       String itemPath = path.isEmpty() ? own : path + "." + own;
+      paths.put(child, itemPath);
       String shown = node.attributes.containsKey("inheritnum") ? itemPath : own;
       if (!shown.equals(marker.formatNumber().replaceFirst("(?i)^step", ""))) {
         report.addWarning(

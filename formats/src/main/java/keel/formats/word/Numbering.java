@@ -4,9 +4,11 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import keel.formats.presentation.Numeral;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +17,8 @@ final class Numbering {
   private static final int LEVEL_COUNT = 9;
   private static final int MAX_START = 10_000_000;
   private static final Pattern PLACEHOLDER = Pattern.compile("%([1-9])");
+  private static final Pattern PLAIN_BULLET =
+      Pattern.compile("^[\\p{Pd}−•∙·‣⁃*∗o§>»■□▪▫◻●○◦◆◇♦◊⬥❖❑►▶▸➢➤➔→⇒]$");
   private static final Map<String, String> NUMERATIONS =
       Map.of(
           "lowerLetter", "loweralpha",
@@ -28,6 +32,8 @@ final class Numbering {
    * @param listId is equal for the paragraphs that share counters
    * @param numeration as in DocBook, or "" for a bullet
    * @param label as Word shows it
+   * @param levelNumbers its numbers at each numbered level up to its own, such as "2" and "b"
+   * @param symbol a bullet that has a meaning, such as a cross, or ""
    * @param isInherited whether {@code label} includes the numbers of higher levels
    * @param isLiteral whether no list of Keel can show {@code label}, which then becomes text
    * @param properties the paragraph properties of the level
@@ -38,6 +44,8 @@ final class Numbering {
       int ordinal,
       String numeration,
       String label,
+      List<String> levelNumbers,
+      String symbol,
       boolean isInherited,
       boolean isLiteral,
       WordElement properties) {
@@ -136,12 +144,11 @@ final class Numbering {
                               counter.value, isArabic ? "" : getFormatName(instance, other)));
                 })
             .strip();
-    if (label.isEmpty() && !formatName.equals("bullet")) {
+    if ((label.isEmpty() && !formatName.equals("bullet"))
+        || format.getChild("rPr").getChild("vanish").isEnabled()) {
       return null;
     }
-    if (!shownLevels.isEmpty()
-        && !NUMERATIONS.containsKey(formatName)
-        && !formatName.matches("(decimal(Zero)?|none)?")) {
+    if (!shownLevels.isEmpty() && !isKnownFormat(formatName)) {
       report.addWarning("numbers of the format " + formatName + " become 1, 2, 3");
     }
     String words = template.replaceAll("(?i)%[1-9]|step|[^\\p{L}\\d]", "");
@@ -161,12 +168,44 @@ final class Numbering {
         ordinal,
         shownLevels.isEmpty() ? "" : numeration,
         label,
+        IntStream.rangeClosed(0, level)
+            .filter(
+                other ->
+                    counters.containsKey(other)
+                        && !getFormatName(instance, other).matches("bullet|none"))
+            .mapToObj(
+                other ->
+                    formatOrdinal(
+                        Objects.requireNonNull(counters.get(other)).value,
+                        getFormatName(instance, other)))
+            .toList(),
+        shownLevels.isEmpty() && !isLiteral ? decodeBullet(format) : "",
         shownLevels.size() > 1,
         isLiteral,
         format.getChild("pPr"));
   }
 
-  private static String formatOrdinal(int ordinal, String formatName) {
+  /** Returns the bullet of {@code level}, or "" if it only marks an item. */
+  private String decodeBullet(WordElement level) {
+    if (level.getChild("lvlPicBulletId").isPresent()) {
+      report.addWarning("a picture that is a bullet is left out");
+      return "";
+    }
+    String font =
+        new Styles.Properties(List.of(level.getChild("rPr")))
+            .findAttribute("rFonts", "ascii", "hAnsi");
+    String text = level.getChild("lvlText").getValue().strip();
+    // Without its font, this code is the default bullet of Word.
+    return text.equals("\uF0B7")
+        ? ""
+        : PLAIN_BULLET.matcher(Symbols.decodeText(text, font, report)).replaceFirst("");
+  }
+
+  static boolean isKnownFormat(String formatName) {
+    return NUMERATIONS.containsKey(formatName) || formatName.matches("(decimal(Zero)?|none)?");
+  }
+
+  static String formatOrdinal(int ordinal, String formatName) {
     String numeration = NUMERATIONS.getOrDefault(formatName, "arabic");
     // After z, Word counts aa, bb, cc.
     return numeration.endsWith("alpha") && ordinal > 0 && ordinal < 1000

@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Accepts or rejects all tracked changes, as Word's commands of those names do. */
 final class Revisions {
+  /** The name that a removed row gets. It stays, since it may start or end a merged cell. */
+  static final String REMOVED_ROW = "removedRow";
+
   private static final Set<String> INSERTIONS = Set.of("ins", "moveTo", "cellIns");
   private static final Set<String> DELETIONS = Set.of("del", "moveFrom", "cellDel");
 
@@ -79,10 +82,16 @@ final class Revisions {
     List<WordElement> joinedContent = new ArrayList<>();
     for (WordElement child : restoreProperties(element)) {
       if (isRemoved(child)) {
+        if (child.name().equals("tr")) {
+          children.add(new WordElement(REMOVED_ROW, Map.of(), child.children(), ""));
+        }
         continue;
       }
       WordElement resolved = resolveElement(child);
-      if (child.name().equals("p") && hasRemovedMarker(child.getChild("pPr").getChild("rPr"))) {
+      if (isRemovedMathObject(child)) {
+        children.addAll(listMathArguments(resolved));
+      } else if (child.name().equals("p")
+          && hasRemovedMarker(child.getChild("pPr").getChild("rPr"))) {
         resolved.children().stream()
             .filter(content -> !content.name().equals("pPr"))
             .forEach(joinedContent::add);
@@ -103,6 +112,30 @@ final class Revisions {
     }
     flushContent(joinedContent, children);
     return element.withChildren(children);
+  }
+
+  private boolean isRemovedMathObject(WordElement element) {
+    if (!element.name().startsWith("m:")) {
+      return false;
+    }
+    WordElement control = element.getChild(element.name() + "Pr").getChild("m:ctrlPr");
+    return removedKinds.stream().anyMatch(kind -> control.findDescendant(kind).isPresent());
+  }
+
+  /** Returns what remains of a removed root, fraction or other object, with spaces between. */
+  private static List<WordElement> listMathArguments(WordElement object) {
+    List<WordElement> content = new ArrayList<>();
+    for (WordElement argument : object.children()) {
+      if (!argument.collectText().isEmpty()) {
+        if (!content.isEmpty()) {
+          content.add(
+              new WordElement(
+                  "m:r", Map.of(), List.of(new WordElement("m:t", Map.of(), List.of(), " ")), ""));
+        }
+        content.add(argument);
+      }
+    }
+    return content;
   }
 
   private static void flushContent(List<WordElement> content, List<WordElement> blocks) {

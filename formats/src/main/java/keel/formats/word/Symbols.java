@@ -11,14 +11,17 @@ final class Symbols {
       " !∀#∃%&∋()∗+,−./0123456789:;<=>?≅ΑΒΧΔΕΦΓΗΙϑΚΛΜΝΟΠΘΡΣΤΥςΩΞΨΖ[∴]⊥_‾αβχδεφγηιϕκλµνοπθρστυϖωξψζ{|}∼";
   private static final String SYMBOL_FROM_0XA0 =
       "\u00A0ϒ′≤⁄∞ƒ♣♦♥♠↔←↑→↓°±″≥×∝∂•÷≠≡≈…⏐⎯↵ℵℑℜ℘⊗⊕∅∩∪⊃⊇⊄⊂⊆∈∉∠∇®©™∏√⋅¬∧∨⇔⇐⇑⇒⇓◊〈®©™∑";
-  private static final String WINGDINGS_CODES = " ßàáâçèéêóûüýþo¨nl§ØJL";
-  private static final String WINGDINGS_CHARACTERS = " ←→↑↓⬅➔⬆⬇⇔✗✓☒☑□◻■●▪➢☺☹";
+  private static final String WINGDINGS_CODES = " ßàáâçèéêóûüýþo¨nl§ØJLvquw¡\u009F";
+  private static final String WINGDINGS_CHARACTERS = " ←→↑↓⬅➔⬆⬇⇔✗✓☒☑□◻■●▪➢☺☹❖❑◆⬥○•";
+
+  private static final String WINGDINGS_2_CODES = " OPQRST£";
+  private static final String WINGDINGS_2_CHARACTERS = " ✗✓☒☑☒☒☐";
 
   private Symbols() {}
 
   /** A character without an equivalent becomes U+FFFD, with a warning. */
   static String decodeText(String text, String font, ImportReport report) {
-    String name = font.toLowerCase(Locale.ROOT);
+    String name = font.toLowerCase(Locale.ROOT).replace(" ", "").replace("symbolmt", "symbol");
     boolean isSymbolFont =
         name.equals("symbol") || name.startsWith("wingdings") || name.equals("webdings");
     char[] units = text.toCharArray();
@@ -44,6 +47,7 @@ final class Symbols {
               ? getCharacter(SYMBOL_FROM_0X20, code - 0x20)
               : getCharacter(SYMBOL_FROM_0XA0, code - 0xA0);
       case "wingdings" -> getCharacter(WINGDINGS_CHARACTERS, WINGDINGS_CODES.indexOf(code));
+      case "wingdings2" -> getCharacter(WINGDINGS_2_CHARACTERS, WINGDINGS_2_CODES.indexOf(code));
       default -> code == ' ' ? ' ' : '\uFFFD';
     };
   }

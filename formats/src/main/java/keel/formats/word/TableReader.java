@@ -13,6 +13,9 @@ final class TableReader {
   /** Word itself allows 63 cells in a row, but their edges may divide the grid further. */
   private static final int MAX_COLUMN_COUNT = 1000;
 
+  /** A cell's edge is that of a column if they are at most this many twips apart. */
+  private static final int EDGE_TOLERANCE = 20;
+
   private static final class Cell {
     final XmlNode entry;
     final int firstRow;
@@ -28,13 +31,29 @@ final class TableReader {
     }
   }
 
+  /**
+   * The position of a cell in its row. It has several {@code parts} if {@code hMerge} joins them.
+   */
+  private record Slot(List<WordElement> parts, int column, int width) {
+    WordElement findVerticalMerge() {
+      return parts.getFirst().getChild("tcPr").getChild("vMerge");
+    }
+
+    boolean isContinuation() {
+      return continuesMerge(parts.getFirst(), "vMerge");
+    }
+  }
+
   private final BlockReader blockReader;
   private final ImportReport report;
   private final List<XmlNode> rows = new ArrayList<>();
   private final List<Integer> rowWidths = new ArrayList<>();
   private final List<Cell> cells = new ArrayList<>();
 
-  /** The cells that reach into the previous row, by their first column. */
+  /** The distance of each column's right edge from the table's left edge, in twips. */
+  private final List<Integer> columnEdges = new ArrayList<>();
+
+  /** The vertically merged cells that the next row can continue, by their first column. */
   private Map<Integer, Cell> cellsAbove = Map.of();
 
   private int columnCount;
@@ -47,7 +66,18 @@ final class TableReader {
   /** Returns null for a table without cells. */
   @Nullable XmlNode readTable(WordElement table) throws IOException {
     int headingRowCount = 0;
-    for (WordElement row : table.listChildren("tr")) {
+    for (WordElement column : table.getChild("tblGrid").listChildren("gridCol")) {
+      columnEdges.add(
+          (columnEdges.isEmpty() ? 0 : columnEdges.getLast())
+              + WordElement.parseTwips(column.getAttribute("w")));
+    }
+    for (WordElement row : table.children()) {
+      if (row.name().equals(Revisions.REMOVED_ROW)) {
+        endMerges(row);
+      }
+      if (!row.name().equals("tr")) {
+        continue;
+      }
       if (headingRowCount == rows.size()
           && row.getChild("trPr").getChild("tblHeader").isEnabled()) {
         headingRowCount++;
@@ -87,41 +117,113 @@ final class TableReader {
 
   private void readRow(WordElement source) throws IOException {
     XmlNode row = Block.createElement("row", List.of());
-    Map<Integer, Cell> rowCells = new HashMap<>();
+    Map<Integer, Cell> mergedCells = new HashMap<>();
     int column = parseWidth(source.getChild("trPr").getChild("gridBefore"), 0);
     addEmptyEntries(row, column);
-    List<WordElement> sources = source.listChildren("tc");
-    for (int index = 0; index < sources.size(); ) {
-      WordElement cellSource = sources.get(index);
-      int width = 0;
-      List<XmlNode> content = new ArrayList<>();
-      do {
-        width += parseWidth(sources.get(index).getChild("tcPr").getChild("gridSpan"), 1);
-        content.addAll(blockReader.readCell(sources.get(index++)));
-      } while (index < sources.size() && continuesMerge(sources.get(index), "hMerge"));
-      Cell cell = continuesMerge(cellSource, "vMerge") ? cellsAbove.get(column) : null;
-      if (cell != null && cell.width == width) {
+    for (Slot slot : listSlots(source)) {
+      Cell cell = slot.isContinuation() ? cellsAbove.get(slot.column) : null;
+      if (cell != null && cell.width == slot.width) {
+        // Word neither shows nor counts the paragraphs of a covered cell.
         cell.height++;
-        if (!cellSource.collectText().isEmpty()) {
+        String text = WordElement.ABSENT.withChildren(slot.parts).collectText();
+        if (!text.isEmpty()) {
           report.addWarning(
               "the text %s, which a merged cell covers, is left out"
-                  .formatted(ImportReport.quoteText(cellSource.collectText())));
+                  .formatted(ImportReport.quoteText(text)));
         }
       } else {
-        cell = new Cell(createEntry(content), rows.size(), column, width);
+        if (slot.isContinuation() && !rows.isEmpty()) {
+          report.addWarning(
+              "a merged cell has no first row, so it has no value from above in the row %s"
+                  .formatted(ImportReport.quoteText(source.collectText())));
+        }
+        List<XmlNode> content = new ArrayList<>();
+        for (WordElement part : slot.parts) {
+          content.addAll(blockReader.readCell(part));
+        }
+        cell = new Cell(createEntry(content), rows.size(), slot.column, slot.width);
         cells.add(cell);
         row.getChildren().add(cell.entry);
       }
-      rowCells.put(column, cell);
+      if (slot.findVerticalMerge().isPresent()) {
+        mergedCells.put(slot.column, cell);
+      }
+      column = slot.column + slot.width;
+    }
+    rows.add(row);
+    rowWidths.add(column);
+    cellsAbove = mergedCells;
+    columnCount = Math.max(columnCount, column);
+  }
+
+  /** A later row continues only the merged cells that {@code removedRow} continued too. */
+  private void endMerges(WordElement removedRow) throws IOException {
+    Map<Integer, Cell> mergedCells = new HashMap<>();
+    for (Slot slot : listSlots(removedRow)) {
+      Cell cell = cellsAbove.get(slot.column);
+      if (cell != null && slot.isContinuation()) {
+        mergedCells.put(slot.column, cell);
+      }
+    }
+    cellsAbove = mergedCells;
+  }
+
+  private List<Slot> listSlots(WordElement row) throws IOException {
+    List<WordElement> sources = row.listChildren("tc");
+    int column = parseWidth(row.getChild("trPr").getChild("gridBefore"), 0);
+    List<Integer> widths = findWidths(row, sources, column);
+    List<Slot> slots = new ArrayList<>();
+    for (int index = 0; index < sources.size(); ) {
+      int start = index;
+      int width = 0;
+      do {
+        width += widths.get(index++);
+      } while (index < sources.size() && continuesMerge(sources.get(index), "hMerge"));
+      slots.add(new Slot(sources.subList(start, index), column, width));
       column += width;
       if (column > MAX_COLUMN_COUNT) {
         throw new IOException("a table has more than " + MAX_COLUMN_COUNT + " columns");
       }
     }
-    rows.add(row);
-    rowWidths.add(column);
-    cellsAbove = rowCells;
-    columnCount = Math.max(columnCount, column);
+    return slots;
+  }
+
+  /**
+   * Returns the number of columns of each cell. If their spans leave the row short, Word places
+   * them by their preferred widths.
+   */
+  private List<Integer> findWidths(WordElement row, List<WordElement> sources, int firstColumn) {
+    List<Integer> spans =
+        sources.stream()
+            .map(cell -> parseWidth(cell.getChild("tcPr").getChild("gridSpan"), 1))
+            .toList();
+    int endColumn = firstColumn + spans.stream().mapToInt(Integer::intValue).sum();
+    if (endColumn + parseWidth(row.getChild("trPr").getChild("gridAfter"), 0)
+        >= columnEdges.size()) {
+      return spans;
+    }
+    List<Integer> widths = new ArrayList<>();
+    int column = firstColumn;
+    int edge = column == 0 ? 0 : columnEdges.get(column - 1);
+    for (WordElement cell : sources) {
+      WordElement width = cell.getChild("tcPr").getChild("tcW");
+      edge += WordElement.parseTwips(width.getAttribute("w"));
+      int end = column;
+      while (end < columnEdges.size() && columnEdges.get(end) < edge - EDGE_TOLERANCE) {
+        end++;
+      }
+      if (!width.getAttribute("type").equals("dxa")
+          || end == columnEdges.size()
+          || columnEdges.get(end) > edge + EDGE_TOLERANCE) {
+        report.addWarning(
+            "the row %s has fewer cells than its table has columns; check their positions"
+                .formatted(ImportReport.quoteText(row.collectText())));
+        return spans;
+      }
+      widths.add(end + 1 - column);
+      column = end + 1;
+    }
+    return widths;
   }
 
   private static int parseWidth(WordElement property, int minimum) {

@@ -10,6 +10,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import javax.xml.namespace.QName;
 import javax.xml.stream.XMLInputFactory;
 import javax.xml.stream.XMLStreamConstants;
@@ -37,17 +40,29 @@ record WordElement(
       Set.of("customXmlPr", "smartTagPr", "sdtPr", "sdtEndPr");
   private static final Set<String> OFF_VALUES = Set.of("0", "false", "off", "none");
 
+  private static final Pattern MEASURE =
+      Pattern.compile("([-+]?[0-9]{1,8}(?:\\.[0-9]+)?)(mm|cm|in|pt|pc|pi)?");
+  private static final Map<String, Double> POINTS_BY_UNIT =
+      Map.of("mm", 72 / 25.4, "cm", 72 / 2.54, "in", 72.0, "pt", 1.0, "pc", 12.0, "pi", 12.0);
+
   /** Returns the root, with wrappers and alternative content replaced by their content. */
   static WordElement parsePart(Part part) throws IOException {
+    return parsePart(part, UnaryOperator.identity());
+  }
+
+  /** {@code controlResolver} gets each content control, before that is replaced by its content. */
+  static WordElement parsePart(Part part, UnaryOperator<WordElement> controlResolver)
+      throws IOException {
     try (InputStream input = part.openContent()) {
-      return parseXml(input);
+      return parseXml(input, controlResolver);
     } catch (XMLStreamException e) {
       throw new IOException(
           part.getFileName() + ": " + Whitespace.normalizeText(String.valueOf(e.getMessage())), e);
     }
   }
 
-  private static WordElement parseXml(InputStream input) throws XMLStreamException {
+  private static WordElement parseXml(InputStream input, UnaryOperator<WordElement> controlResolver)
+      throws XMLStreamException {
     XMLInputFactory factory = new WstxInputFactory();
     factory.setProperty(XMLInputFactory.SUPPORT_DTD, false);
     factory.setProperty(XMLInputFactory.IS_COALESCING, true);
@@ -56,10 +71,11 @@ record WordElement(
     factory.setProperty("com.ctc.wstx.lazyParsing", false);
     XMLStreamReader reader = factory.createXMLStreamReader(input);
     reader.nextTag();
-    return readElement(reader, new HashMap<>());
+    return readElement(reader, new HashMap<>(), controlResolver);
   }
 
-  private static WordElement readElement(XMLStreamReader reader, Map<QName, String> names)
+  private static WordElement readElement(
+      XMLStreamReader reader, Map<QName, String> names, UnaryOperator<WordElement> controlResolver)
       throws XMLStreamException {
     String name = names.computeIfAbsent(reader.getName(), WordElement::formatName);
     Map<String, String> attributes = new HashMap<>();
@@ -76,7 +92,9 @@ record WordElement(
     StringBuilder text = new StringBuilder();
     while (reader.next() != XMLStreamConstants.END_ELEMENT) {
       if (reader.isStartElement()) {
-        children.addAll(readElement(reader, names).unwrapContent());
+        WordElement child = readElement(reader, names, controlResolver);
+        children.addAll(
+            (child.name.equals("sdt") ? controlResolver.apply(child) : child).unwrapContent());
       } else if (reader.isCharacters() && children.isEmpty()) {
         text.append(reader.getText());
       }
@@ -150,6 +168,29 @@ record WordElement(
     } catch (NumberFormatException e) {
       return defaultValue;
     }
+  }
+
+  /** Returns a length such as "720" or "36pt" in twentieths of a point, or 0 if it is invalid. */
+  static int parseTwips(String measure) {
+    return parseMeasure(measure, 20);
+  }
+
+  /** As {@link #parseTwips}, in half points. */
+  static int parseHalfPoints(String measure) {
+    return parseMeasure(measure, 2);
+  }
+
+  private static int parseMeasure(String measure, int unitsPerPoint) {
+    Matcher parts = MEASURE.matcher(measure);
+    if (measure.isEmpty() || !parts.matches()) {
+      return 0;
+    }
+    double scale =
+        parts.group(2) == null
+            ? 1
+            : unitsPerPoint * POINTS_BY_UNIT.getOrDefault(parts.group(2), 1.0);
+    return Math.clamp(
+        Math.round(Double.parseDouble(parts.group(1)) * scale), -100_000_000, 100_000_000);
   }
 
   /** Returns whether this is a property that is present and not switched off. */

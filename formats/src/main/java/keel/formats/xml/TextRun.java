@@ -51,7 +51,9 @@ public record TextRun(String text, List<Mark> marks) {
       } else {
         int markIndex = marks.size();
         appendNodes(vocabulary, node.getChildren(), text, marks);
-        marks.add(markIndex, new Mark(from, text.length(), node.name, node.attributes));
+        if (text.length() > from) {
+          marks.add(markIndex, new Mark(from, text.length(), node.name, node.attributes));
+        }
       }
     }
   }
