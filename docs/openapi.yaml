@@ -17,6 +17,8 @@ paths:
       summary: Apply operations as one atomic edit, and reply once it is durable
       parameters:
         - { $ref: "#/components/parameters/IdempotencyKey" }
+        - { name: Keel-Burst, in: header, description: The burst of typing that the edit starts or continues; it then holds the edited texts, schema: { type: string, maxLength: 64 } }
+        - { name: Keel-Word, in: header, description: "With Keel-Burst: the edits of this peer are not sent to others while a word is unfinished", schema: { enum: [finished, unfinished] } }
       requestBody:
         required: true
         content: { application/json: { schema: { $ref: "#/components/schemas/EditRequest" } } }
@@ -1262,6 +1264,40 @@ paths:
           content:
             application/json:
               schema: { type: object }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/bursts/{id}:
+    put:
+      operationId: renewBurst
+      summary: Start or renew a burst of typing, which defers other peers' edits of its texts
+      description: >-
+        A burst ends 7 seconds after its latest request, and delays no edit for more than a minute. It adds `nodes` to its texts.
+      parameters:
+        - { name: id, in: path, required: true, description: A unique name, schema: { type: string, maxLength: 64 } }
+      requestBody:
+        required: true
+        content: { application/json: { schema: { type: object, properties: { nodes: { type: array, maxItems: 16, items: { type: string } } } } } }
+      responses:
+        "200":
+          description: Success
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [isGranted, isContended]
+                properties:
+                  isGranted: { type: boolean, description: False while another burst of this peer has one of the texts }
+                  isContended: { type: boolean, description: Whether another burst waits for this one }
+                  waitingMillis: { type: integer, description: The age of the oldest edit that it defers }
+        default: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: endBurst
+      summary: End a burst, publish its last word, and merge the edits that it has deferred
+      parameters:
+        - { name: id, in: path, required: true, description: A unique name, schema: { type: string, maxLength: 64 } }
+      responses:
+        "200":
+          description: Success
+          content: { application/json: { schema: { type: object } } }
         default: { $ref: "#/components/responses/Error" }
   /api/v1/offline-changes:
     get:

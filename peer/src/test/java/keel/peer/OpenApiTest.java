@@ -127,6 +127,8 @@ class OpenApiTest {
     assertThat(client.callApi("GET /version", "", null).get("baseVersion").asText()).isNotEmpty();
     client.callApi(
         "PUT /presence", "", "{'session':'s','sequence':1,'path':['" + ids.get(0) + "']}");
+    client.callApi("PUT /bursts/{id}", "b", "{'nodes':['" + ids.get(1) + "']}");
+    client.callApi("DELETE /bursts/{id}", "b", null);
     for (String route :
         List.of(
             "GET /conflicts",

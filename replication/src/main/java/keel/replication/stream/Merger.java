@@ -78,8 +78,8 @@ public final class Merger {
     timer.scheduleAt(millis);
   }
 
-  public void publishLocalEdit(Edit edit) {
-    streams.publishEdits(List.of(edit));
+  public void publishWithheldEdits() {
+    streams.publishWithheldEdits();
     scheduleRound(0);
   }
 
@@ -116,7 +116,9 @@ public final class Merger {
     long waitNanos = isRoundDue ? startNanos - dueNanos : 0;
     long deadlineNanos = startNanos + Math.clamp(waitNanos / 2, ROUND_NANOS, MAX_ROUND_NANOS);
     isRoundDue = false;
+    streams.publishLeakedEdits(queue.getVersion());
     repeatUntil(deadlineNanos, () -> mergeNextItems(deadlineNanos));
+    streams.publishLeakedEdits(queue.getVersion());
     streams.forwardCompositions(queue);
     if (repeatUntil(deadlineNanos, this::mergeQueued)) {
       scheduleRound(0); // It may have covered a marker.

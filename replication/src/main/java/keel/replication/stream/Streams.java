@@ -1,12 +1,15 @@
 package keel.replication.stream;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import keel.core.ByteReader;
 import keel.core.Edit;
+import keel.core.Id;
 import keel.core.MalformedDataException;
 import keel.core.Version;
+import keel.replication.version.Counters;
 import keel.replication.version.EditRanges;
 import keel.replication.wire.Connection;
 import keel.replication.wire.Context;
@@ -18,6 +21,7 @@ public final class Streams {
 
   private final Context context;
   private final Map<Connection, Pair> pairs = new LinkedHashMap<>();
+  private final List<Edit> withheldEdits = new ArrayList<>();
   private List<Inbox> inboxes = List.of();
 
   public Streams(Context context) {
@@ -94,10 +98,44 @@ public final class Streams {
     }
   }
 
+  /** Keeps a durable local edit out of the version until {@link #publishWithheldEdits}. */
+  public void withholdEdit(Edit edit) {
+    withheldEdits.add(edit);
+  }
+
+  void publishWithheldEdits() {
+    publishEdits(withheldEdits);
+    withheldEdits.clear();
+  }
+
+  /**
+   * Publishes the withheld edits if a neighbour or {@code queued} has one, which a checkpoint or a
+   * stored composition can cause. Their successors must not be published before them.
+   */
+  void publishLeakedEdits(Version queued) {
+    if (!withheldEdits.isEmpty()) {
+      Id first = withheldEdits.getFirst().getId();
+      if (queued.contains(first)
+          || inboxes.stream().anyMatch(inbox -> inbox.remoteVersion.contains(first))) {
+        publishWithheldEdits();
+      }
+    }
+  }
+
+  /** Writes every stream now, before its link is closed. */
+  public void flushStreams() {
+    for (Pair pair : pairs.values()) {
+      pair.outbox.writeItems();
+      pair.inbox.connection.flush();
+    }
+  }
+
   /** Publishes, as a marker, whatever else the replica has gained. */
   void publishVersion() {
+    Counters withheld = new Counters();
+    withheldEdits.forEach(edit -> withheld.raiseCounter(edit.site(), edit.lastCounter()));
     Version gained =
-        EditRanges.subtract(context.replica.getSendableVersion(), context.version).to();
+        EditRanges.subtract(context.replica.getSendableVersion(), context.version, withheld).to();
     context.version.raiseCounters(gained);
     for (Pair pair : pairs.values()) {
       pair.outbox.enqueueMarker(gained);

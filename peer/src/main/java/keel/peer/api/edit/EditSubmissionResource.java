@@ -120,7 +120,11 @@ public final class EditSubmissionResource implements Handler {
     String author = context.authorizer().authorizeEdit(exchange, Role.AUTHOR, request.author());
     long previousCount = appliedEditCount;
     CompletableFuture<EditReceipt> saved =
-        saveEdit(new EditRequest(author, request.operations()), key);
+        BurstEdits.saveEdit(
+            context,
+            exchange,
+            request.operations(),
+            operations -> saveEdit(new EditRequest(author, operations), key));
     exchange.sendJsonWhenDone(
         saved,
         receipt ->

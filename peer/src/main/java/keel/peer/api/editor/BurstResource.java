@@ -1,0 +1,63 @@
+package keel.peer.api.editor;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import keel.core.Id;
+import keel.formats.json.JsonReader;
+import keel.peer.api.context.ApiContext;
+import keel.peer.api.edit.BurstEdits;
+import keel.peer.http.Exchange;
+import keel.peer.sync.TypingBursts;
+
+/** {@code PUT /bursts/{id}} and {@code DELETE /bursts/{id}}: the {@link TypingBursts}. */
+final class BurstResource {
+  private final ApiContext context;
+  private final TypingBursts bursts;
+
+  BurstResource(ApiContext context) {
+    this.context = context;
+    bursts = context.network().getTypingBursts();
+  }
+
+  void renewBurst(Exchange exchange) throws IOException {
+    TypingBursts.Status status =
+        bursts.requestNodes(
+            BurstEdits.checkBurstId(exchange.getPathParameter()),
+            BurstEdits.listTextIds(context.replica().getDocument(), parseNodes(exchange)));
+    exchange.sendJson(
+        json -> {
+          json.writeBooleanField("isGranted", status.isGranted());
+          json.writeBooleanField("isContended", status.isContended());
+          if (status.waitingMillis() >= 0) {
+            json.writeNumberField("waitingMillis", status.waitingMillis());
+          }
+        });
+  }
+
+  void endBurst(Exchange exchange) {
+    bursts.endBurst(exchange.getPathParameter());
+    exchange.sendJson(_ -> {});
+  }
+
+  private static List<Id> parseNodes(Exchange exchange) throws IOException {
+    try (JsonReader reader = new JsonReader(exchange.openBody())) {
+      reader.nextDocument();
+      reader.expectObject();
+      List<Id> nodes = new ArrayList<>();
+      for (String name = reader.nextField(); name != null; name = reader.nextField()) {
+        if (!name.equals("nodes")) {
+          throw reader.createUnknownFieldError("nodes");
+        }
+        for (Id id : RequestFields.readIds(reader, BurstEdits.MAX_NODE_COUNT)) {
+          if (id == null) {
+            throw reader.createError("holds a string that is not a node id");
+          }
+          nodes.add(id);
+        }
+      }
+      reader.expectEnd();
+      return nodes;
+    }
+  }
+}
