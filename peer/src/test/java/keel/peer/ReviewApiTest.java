@@ -81,6 +81,32 @@ class ReviewApiTest {
   }
 
   @Test
+  void revertAcrossASplitIsRefusedForAnUnseenChangeOfThePart() throws Exception {
+    String node =
+        first.insertNode("root", "{'type':'para','text':'Close it. Drain it.'}").getFirst();
+    JsonNode creation = first.sendGet("/nodes/" + node + "/history").getJson().at("/items/0/edit");
+    String part =
+        first
+            .applyEdit("{'op':'splitText','node':'%s','offset':10}", node)
+            .at("/created/0")
+            .asText();
+    String version = first.sendGet("/version").getJson().get("baseVersion").asText();
+    String typing =
+        first
+            .applyEdit("{'op':'text','node':'%s','offset':9,'insert':' Vent it.'}", part)
+            .get("edit")
+            .asText();
+    String path = "/nodes/" + node + "/revert";
+    String request = "{'edit':'%s','base':{'version':'%s'}}";
+
+    first
+        .sendPost(path, request.formatted(creation.asText(), version))
+        .assertError(409, "stale_base", part);
+    first.sendPost(path, request.formatted(creation.asText(), version + ",+" + typing)).getJson();
+    assertThat(first.getNode(node).get("text").asText()).isEqualTo("Close it. Drain it.");
+  }
+
+  @Test
   void revertedMistakeAndReleaseAreNoUnreadChange() throws Exception {
     insertChapter("Hull", 30);
     first.sendPost("/changes/read", "{'reader':'Ada'}").getJson();

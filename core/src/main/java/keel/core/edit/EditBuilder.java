@@ -50,6 +50,7 @@ import keel.core.state.Node;
 import keel.core.state.NodeTable;
 import keel.core.state.PackedIds;
 import keel.core.state.VersionVector;
+import keel.core.table.SpanWitnesses;
 import keel.core.table.command.EntryPinner;
 import keel.core.table.command.RestoredSpans;
 import keel.core.table.command.SpanDivider;
@@ -467,6 +468,9 @@ public final class EditBuilder {
       }
     }
     restoreSpanRows(restoredEntries);
+    for (Id copy : mergedCells.listRedoneCopies(inverses)) {
+      edit.runWithoutInverses(() -> applyOperation("", SpanWitnesses.markExtended(copy)));
+    }
   }
 
   private void restoreSpanRows(List<Id> restoredEntries) {

@@ -10,6 +10,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import keel.core.Id;
@@ -45,6 +46,7 @@ public final class NodeReplay implements StepSink {
   private final EntryOrder order;
   private final StepSink texts;
   private final Long2ObjectMap<LongList> partsByFamily = new Long2ObjectOpenHashMap<>();
+  private final Long2ObjectMap<Entry.Value> removedValues = new Long2ObjectOpenHashMap<>(0);
 
   /** The nodes whose position, state or parts have yet to follow their entries. */
   private final LongList unresolvedIds = new LongArrayList();
@@ -192,11 +194,21 @@ public final class NodeReplay implements StepSink {
   @Override
   public void removeEntry(long nodeId, long entryId) {
     Node node = touchNode(nodeId);
-    if (node != null
-        && node.findEntry(entryId) >= 0
-        && node.removeEntry(node.findEntry(entryId)).changesTree()) {
+    int index = node == null ? -1 : node.findEntry(entryId);
+    if (node == null || index < 0) {
+      return;
+    }
+    if (node.getEntries()[index] instanceof Entry.Value value) {
+      removedValues.put(entryId, value);
+    }
+    if (node.removeEntry(index).changesTree()) {
       unresolvedIds.add(nodeId);
     }
+  }
+
+  /** Returns the label or attribute value {@code entryId} if a replayed edit has removed it. */
+  public Optional<Entry.Value> findRemovedValue(long entryId) {
+    return Optional.ofNullable(removedValues.get(entryId));
   }
 
   @Override

@@ -23,6 +23,7 @@ public final class UnseenChanges {
           EntryKind.UNDO,
           EntryKind.LABEL,
           EntryKind.ATTRIBUTE,
+          EntryKind.RETRACTION,
           EntryKind.TEXT_HEAD,
           EntryKind.TEXT_BOUNDARY,
           EntryKind.JOIN,

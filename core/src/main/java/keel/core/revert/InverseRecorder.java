@@ -63,6 +63,14 @@ final class InverseRecorder implements StepSink {
   /** The attribute names that each node had before this edit changed one. */
   private final Long2ObjectMap<Set<String>> formerAttributes = new Long2ObjectOpenHashMap<>();
 
+  /**
+   * By node, the values that this edit replaces after a concurrent one has removed, retracted or
+   * restored them.
+   */
+  private final Long2ObjectMap<List<Entry.Value>> absentValues = new Long2ObjectOpenHashMap<>(0);
+
+  private final Set<Entry> insertedValues = new HashSet<>(0);
+
   /** The text before the last inverse, if that is a splice which the next step may extend. */
   private @Nullable Text textBeforeSplice;
 
@@ -85,9 +93,30 @@ final class InverseRecorder implements StepSink {
     InverseRecorder recorder = new InverseRecorder(current, replay, outline);
     EditDecoder.inspect(edit, recorder.nodes.sites, recorder);
     recorder.inverses.removeIf(recorder::isPin);
+    recorder.inverses.replaceAll(recorder::excludeConcurrentValues);
     recorder.inverses.removeIf(recorder::addsInvisibleMark);
     recorder.addNumberGuards();
     return recorder.inverses;
+  }
+
+  /** Gives a change of a value the values that its author saw, in place of concurrent ones. */
+  private Inverse excludeConcurrentValues(Inverse inverse) {
+    if (!(inverse instanceof Inverse.RevertValues change)
+        || !absentValues.containsKey(change.node())) {
+      return inverse;
+    }
+    Entry.Value sample = getSample(change);
+    List<Entry.Value> before = new ArrayList<>(absentValues.get(change.node()));
+    before.removeIf(value -> value.kind() != sample.kind() || !value.name().equals(sample.name()));
+    if (before.isEmpty()) {
+      return inverse;
+    }
+    before.addAll(
+        0, change.before().stream().filter(value -> !change.after().contains(value)).toList());
+    return new Inverse.RevertValues(
+        change.node(),
+        before,
+        change.after().stream().filter(value -> insertedValues.contains(value)).toList());
   }
 
   /** Its revert would match by value, and so remove the mark of a side that is shown by then. */
@@ -169,6 +198,8 @@ final class InverseRecorder implements StepSink {
     int index = node.findEntry(entryId);
     if (index >= 0) {
       recordEntry(node, node.getEntries()[index], false, step);
+    } else {
+      replay.findRemovedValue(entryId).ifPresent(value -> addAbsentValue(nodeId, value));
     }
   }
 
@@ -333,9 +364,21 @@ final class InverseRecorder implements StepSink {
     }
   }
 
+  private void addAbsentValue(long nodeId, Entry.Value value) {
+    absentValues.computeIfAbsent(nodeId, _ -> new ArrayList<>(1)).add(value);
+  }
+
   /** Consecutive steps on one label or attribute are one change. */
   private void recordValue(Node node, Entry.Value value, Runnable step) {
     formerAttributes.computeIfAbsent(node.id, _ -> NodeViews.getAttributes(node).keySet());
+    if (node.findEntry(value.id()) < 0) {
+      insertedValues.add(value);
+    } else if (!node.getValues(value.kind()).stream()
+        .filter(shown -> shown.origin() == value.origin())
+        .toList()
+        .equals(List.of(value))) {
+      addAbsentValue(node.id, value);
+    }
     List<Entry.Value> before = ValueOperations.listValues(node, value.kind(), value.name());
     if (!inverses.isEmpty()
         && inverses.getLast() instanceof Inverse.RevertValues last

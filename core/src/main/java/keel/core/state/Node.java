@@ -379,11 +379,7 @@ public final class Node {
   public List<Entry.Value> getValues(EntryKind kind) {
     List<Entry.Value> values = getList(kind);
     List<Entry.Retraction> retractions = getList(EntryKind.RETRACTION);
-    return retractions.isEmpty()
-        ? values
-        : values.stream()
-            .filter(value -> retractions.stream().noneMatch(each -> each.hidesValue(value)))
-            .toList();
+    return retractions.isEmpty() ? values : Retractions.listShownValues(values, retractions);
   }
 
   /** Returns the latest placement, whether or not it is in effect. */

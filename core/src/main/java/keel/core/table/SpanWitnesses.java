@@ -2,6 +2,7 @@ package keel.core.table;
 
 import java.util.List;
 import java.util.function.LongPredicate;
+import keel.core.Id;
 import keel.core.NodeView;
 import keel.core.Operation;
 import keel.core.state.Entry;
@@ -20,14 +21,22 @@ public final class SpanWitnesses {
    */
   private static final String COVERS = TableAttributes.PREFIX + "covers-";
 
+  /** On an entry: a resize or a redo has given its value to further slots. */
+  private static final String EXTENDED = TableAttributes.PREFIX + "extended";
+
   private SpanWitnesses() {}
+
+  /** Returns the change that records that more slots have the value of {@code entry} now. */
+  public static Operation markExtended(Id entry) {
+    return new Operation.SetAttribute(entry, EXTENDED, "true");
+  }
 
   /**
    * Returns whether {@code value} is a witness that a deleter, whose context {@code isCovered}
    * tests, has missed.
    */
   public static boolean isUnseenWitness(Entry.Value value, LongPredicate isCovered) {
-    return value.name().equals(SEPARATED)
+    return value.name().equals(SEPARATED) || value.name().equals(EXTENDED)
         ? !value.isInitial() && !isCovered.test(value.origin())
         : value.name().startsWith(COVERS)
             && isCovered.test(value.origin())

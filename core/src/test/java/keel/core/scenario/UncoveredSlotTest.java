@@ -42,6 +42,8 @@ class UncoveredSlotTest {
   private static final Consumer<Peer> MERGE =
       createCommand(planner -> planner.planSetSpans(1, 1, 2, 2));
   private static final Consumer<Peer> MERGED_TABLE = PLAIN_TABLE.andThen(MERGE);
+  private static final List<Function<TablePlanner, TablePlan>> FIRST_SLOT_DELETIONS =
+      List.of(planner -> planner.planDeleteRow(1), planner -> planner.planDeleteColumn(1));
 
   private static Consumer<Peer> createCommand(Function<TablePlanner, TablePlan> plan) {
     return peer -> applyPlan(peer, plan);
@@ -185,5 +187,32 @@ class UncoveredSlotTest {
     applyPlan(peer, planner -> planner.planDeleteColumn(1));
     peer.undoEdit(deletion);
     assertThat(renderGrid(peer)).startsWith("Bolt Oiled Class|M8 50[1x2]|");
+  }
+
+  @Test
+  void mergeDuringTheDeletionOfItsFirstRowOrColumnIsListed() {
+    for (Consumer<Peer> deletion :
+        FIRST_SLOT_DELETIONS.stream().map(UncoveredSlotTest::createCommand).toList()) {
+      new Scenario(PLAIN_TABLE)
+          .editOffline(MERGE)
+          .editOffline(deletion)
+          .forEachOutcome(
+              peers ->
+                  assertThat(peers.getFirst().describeConflicts())
+                      .contains("edited_while_deleted:_"));
+    }
+  }
+
+  @Test
+  void redoOfADeletionDuringItsRevertIsListed() {
+    for (Function<TablePlanner, TablePlan> deletion : FIRST_SLOT_DELETIONS) {
+      new Scenario(MERGED_TABLE.andThen(createCommand(deletion)))
+          .editOffline(peer -> peer.revertEdits(peer.log.getLast().getId()))
+          .editOffline(peer -> peer.undoEdit(peer.revertEdits(peer.log.getLast().getId())))
+          .forEachOutcome(
+              peers ->
+                  assertThat(peers.getFirst().describeConflicts())
+                      .contains("edited_while_deleted:_"));
+    }
   }
 }

@@ -13,13 +13,14 @@ import keel.core.state.EntryKind;
 import keel.core.state.Inverse;
 import keel.core.state.Node;
 import keel.core.state.PackedIds;
+import keel.core.state.Retractions;
 import keel.core.table.ColumnPins;
 import org.jspecify.annotations.Nullable;
 
 /** Relabel and set attribute: the operations that replace the values that they saw. */
 public final class ValueOperations {
   /** A retraction matters only while an undo races with it, so a node keeps a few. */
-  private static final int MAX_RETRACTION_COUNT = 16;
+  private static final int MAX_RETRACTION_COUNT = 32;
 
   private final EditContext edit;
   private final BoundaryCopies copies;
@@ -88,17 +89,35 @@ public final class ValueOperations {
           new Entry.Value(
               value.id(), value.kind(), 0, value.name(), value.value(), value.origin()));
     }
+
+    if (result.isEmpty()) { // A concurrent redo has removed the value to fall back to.
+      change.before().stream().filter(Entry.Value::isInitial).limit(1).forEach(result::add);
+    }
     // A redo retracts the values that it replaces, which nobody has thereby rejected.
     if (current.stream()
         .noneMatch(value -> value.id() == value.origin() && hasOrigin(added, value.origin()))) {
       removeRetractions(node, result, _ -> true);
     }
     recordScope(node, sample.kind(), sample.name(), true);
+    // A restored value gets a new entry, as a concurrent edit can remove the present one.
+    for (Entry.Value value : node.<Entry.Value>getList(sample.kind())) {
+      if (hasOrigin(replaced, value.origin())) {
+        copies.removeEntry(node, value);
+      }
+    }
     replaceValues(node, sample.kind(), sample.name(), current, result);
     removeRetractions(
         node,
         subtractValues(change.before(), change.after()),
         id -> !edit.isNew(id) && edit.isByUndoingAuthor(id));
+    if (listValues(node, sample.kind(), sample.name()).isEmpty()) {
+      // Only a concurrent removal hides the restored value if no other one is left.
+      List<Entry.Retraction> links = Retractions.listLinks(node);
+      removeRetractions(node, result, id -> links.stream().anyMatch(link -> link.origin() == id));
+    }
+    edit.inverses.set(
+        edit.inverses.size() - 1,
+        new Inverse.RevertValues(node.id, current, listValues(node, sample.kind(), sample.name())));
     return true;
   }
 
@@ -109,7 +128,10 @@ public final class ValueOperations {
   private void replaceValues(
       Node node, EntryKind kind, String name, List<Entry.Value> before, List<Entry.Value> values) {
     for (Entry.Value entry : node.<Entry.Value>getList(kind)) {
-      if (entry.name().equals(name) && !hasOrigin(values, entry.origin())) {
+      // An undo leaves the retracted values, to which a later undo may return.
+      if (entry.name().equals(name)
+          && !hasOrigin(values, entry.origin())
+          && (values.isEmpty() || hasOrigin(values, PackedIds.NONE) || before.contains(entry))) {
         copies.removeEntry(node, entry);
         // An attribute's new value can be removed later, which would uncover a restored one.
         // A restored side of a conflict would reopen that.
@@ -120,7 +142,7 @@ public final class ValueOperations {
         // A concurrent redo deletes the entries of a column again, so it must delete the column
         // too.
         if (before.contains(entry) && !staysReplaced && !ColumnPins.isColumnDeletion(name)) {
-          retractValue(node, entry);
+          retractValue(node, entry, !values.isEmpty());
         }
       }
     }
@@ -130,6 +152,10 @@ public final class ValueOperations {
       }
     }
     removeRetractions(node, values, edit::isByUndoingAuthor);
+    removeRetractions(node, values.stream().filter(before::contains).toList(), _ -> true);
+    if (values.isEmpty() && !before.isEmpty()) {
+      Retractions.listLinks(node).forEach(link -> edit.removeEntry(node.id, link.id()));
+    }
 
     edit.inverses.add(new Inverse.RevertValues(node.id, before, listValues(node, kind, name)));
   }
@@ -155,7 +181,16 @@ public final class ValueOperations {
   private void removeRetractions(Node node, List<Entry.Value> values, LongPredicate isSelected) {
     for (Entry.Retraction retraction : node.<Entry.Retraction>getList(EntryKind.RETRACTION)) {
       if (hasOrigin(values, retraction.origin()) && isSelected.test(retraction.id())) {
-        edit.removeEntry(node.id, retraction.id());
+        removeRetraction(node, retraction);
+      }
+    }
+  }
+
+  /** Also removes the link of {@code retraction}. */
+  private void removeRetraction(Node node, Entry.Retraction retraction) {
+    for (Entry.Retraction each : node.<Entry.Retraction>getList(EntryKind.RETRACTION)) {
+      if (each.id() == retraction.id() || each.origin() == retraction.id()) {
+        copies.removeEntry(node, each);
       }
     }
   }
@@ -178,12 +213,17 @@ public final class ValueOperations {
     }
   }
 
-  private void retractValue(Node node, Entry.Value value) {
+  /** {@code isLinked} says that another value replaces {@code value}. */
+  private void retractValue(Node node, Entry.Value value, boolean isLinked) {
     List<Entry.Retraction> earlier = node.getList(EntryKind.RETRACTION);
-    for (Entry entry : earlier.subList(0, Math.max(0, earlier.size() + 1 - MAX_RETRACTION_COUNT))) {
-      edit.removeEntry(node.id, entry.id());
+    earlier
+        .subList(0, Math.max(0, earlier.size() + 2 - MAX_RETRACTION_COUNT))
+        .forEach(each -> removeRetraction(node, each));
+    long id = edit.createId();
+    edit.insertEntry(node.id, new Entry.Retraction(id, value.origin()));
+    if (isLinked) {
+      edit.insertEntry(node.id, new Entry.Retraction(edit.createId(), id));
     }
-    edit.insertEntry(node.id, new Entry.Retraction(edit.createId(), value.origin()));
   }
 
   public static List<Entry.Value> listValues(Node node, EntryKind kind, String name) {

@@ -380,6 +380,12 @@ public final class TablePlanner {
         findEntry(rowIndex, entry)
             .setColumns(listIds(grid.columns().subList(columnIndex, columnIndex + columnSpan))));
     operations.addAll(spanRows.setRowSpan(rowSpan));
+    // The deletion of a first row or column copies only a cell that its author saw extend beyond
+    // it.
+    if (((anchor.rowSpan() == 1 && rowSpan > 1) || (anchor.columnSpan() == 1 && columnSpan > 1))
+        && !findEntry(rowIndex, entry).isEmpty()) {
+      operations.add(SpanWitnesses.markExtended(entry.id()));
+    }
     if (rowIndex + rowSpan < groupEnd
         && grid.rows().get(rowIndex + rowSpan).cells().stream()
             .noneMatch(cell -> cell.columnIndex() == columnIndex && !cell.entries().isEmpty())) {

@@ -30,6 +30,7 @@ import keel.peer.api.edit.BaseJson;
 import keel.peer.api.edit.EditSubmissionResource;
 import keel.peer.http.Exchange;
 import keel.peer.http.HttpException;
+import keel.storage.StoredHistory;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -156,7 +157,24 @@ public final class RecoveryResource {
               + request.edit()
               + ", except for any text that has since been split off and moved");
     }
+    PreviewBase.checkNodesAreSeen(
+        request.base(),
+        new StoredHistory(pages.snapshot(), pages.edits()),
+        operations.stream()
+            .flatMap(RecoveryResource::streamRewrittenNodes)
+            .filter(other -> !other.equals(node))
+            .distinct());
     return operations;
+  }
+
+  /** The history of a node lacks the edits of the parts that a revert joins to it again. */
+  private static Stream<Id> streamRewrittenNodes(Operation operation) {
+    return switch (operation) {
+      case Operation.Splice splice -> Stream.of(splice.node());
+      case Operation.RemoveMark remove -> Stream.of(remove.node());
+      case Operation.JoinText join -> Stream.of(join.node());
+      default -> Stream.empty();
+    };
   }
 
   /** Splits an undone part off again. Its text has no revision until then. */

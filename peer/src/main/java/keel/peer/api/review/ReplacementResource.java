@@ -28,6 +28,7 @@ import keel.peer.api.edit.EditSubmissionResource;
 import keel.peer.api.editor.ChangeJson;
 import keel.peer.api.editor.Locator;
 import keel.peer.api.presentation.PresentationQueries;
+import keel.peer.api.recovery.PreviewBase;
 import keel.peer.http.Exchange;
 import keel.peer.http.HttpException;
 import keel.storage.StoredHistory;

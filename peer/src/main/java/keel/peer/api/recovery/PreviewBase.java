@@ -1,4 +1,4 @@
-package keel.peer.api.review;
+package keel.peer.api.recovery;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.Collection;
@@ -15,12 +15,14 @@ import keel.peer.http.HttpException;
 import keel.storage.StoredHistory;
 import org.jspecify.annotations.Nullable;
 
-/** Refuses a bulk edit of a node that has changed since the {@code base} of its preview. */
-final class PreviewBase {
+/**
+ * Refuses a bulk edit or revert of a node that has changed since the {@code base} of its preview.
+ */
+public final class PreviewBase {
   private PreviewBase() {}
 
   /** Reads {@code nodes} only if the snapshot of {@code history} is ahead of {@code base}. */
-  static void checkNodesAreSeen(
+  public static void checkNodesAreSeen(
       Operation.@Nullable Base base, StoredHistory history, Stream<Id> nodes) {
     List<Id> version = base == null ? null : base.version();
     if (base == null || version == null) {
@@ -49,7 +51,7 @@ final class PreviewBase {
         });
   }
 
-  static HttpException createStaleError(Id node) {
+  public static HttpException createStaleError(Id node) {
     return new HttpException(
         HttpResponseStatus.CONFLICT,
         "stale_base",
