@@ -1405,7 +1405,7 @@ components:
       enum:
         [concurrent_move, rejected_move, concurrent_label, concurrent_attribute, concurrent_text,
          concurrent_split, concurrent_join, moved_while_deleted, edited_while_deleted, repeated_request, changed_order,
-         concurrent_choice]
+         concurrent_choice, concurrent_condition]
     Operation:
       description: Offsets count UTF-16 code units. A null `after` means first, and an absent one last.
       oneOf:

@@ -168,6 +168,7 @@ export type ConflictKind =
   | "repeated_request"
   | "changed_order"
   | "concurrent_choice"
+  | "concurrent_condition"
   | "moved_while_deleted"
   | "edited_while_deleted";
 

@@ -19,6 +19,7 @@ export const CONFLICT_NAMES: Record<ConflictKind, string> = {
   concurrent_split: "Split while rearranged",
   repeated_request: "Saved twice",
   concurrent_choice: "Resolved twice",
+  concurrent_condition: "Check its hulls",
   changed_order: "Order changed",
   concurrent_join: "Joined while rearranged",
   moved_while_deleted: "Moved while deleted",

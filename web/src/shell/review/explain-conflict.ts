@@ -319,6 +319,18 @@ export function explainConflict(
         ],
       };
     }
+    case "concurrent_condition":
+      return {
+        headline: "Content may be for the wrong hulls",
+        outcome: "Nobody has seen it under these marks. Check its hulls, and move or mark it.",
+        sides: sides.map((side) => {
+          const title = quoteTitle(side.target);
+          if (side.action === "edit") return { deed: `changed the hulls of ${title}` };
+          if (side.action === "join") return describeDeed(side);
+          return { deed: `${side.action === "insert" ? "inserted" : "moved"} ${title}` };
+        }),
+        resolutions: [{ label: "Keep as it is", operations: [] }],
+      };
     case "concurrent_choice":
       return {
         headline: "A conflict was resolved in different ways",

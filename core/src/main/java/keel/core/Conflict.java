@@ -42,7 +42,9 @@ public record Conflict(
     REPEATED_REQUEST,
     CHANGED_ORDER,
     /** Reviewers have closed a conflict that is not about a value or position in different ways. */
-    CONCURRENT_CHOICE;
+    CONCURRENT_CHOICE,
+    /** Content was inserted, moved or joined under a condition that changed concurrently. */
+    CONCURRENT_CONDITION;
 
     /** Returns whether the conflict is over a label, attribute or text. */
     public boolean isOverValue() {

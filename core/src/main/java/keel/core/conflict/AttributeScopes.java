@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
+import java.util.stream.Stream;
 import keel.core.Conflict;
 import keel.core.Id;
 import keel.core.paragraph.NodeViews;
@@ -37,7 +37,96 @@ public final class AttributeScopes {
   /** The key of an acknowledgement, and the prefix of that of a scope. No node has it. */
   private static final int[] KEY_PREFIX = OrderKeys.addOffset(OrderKeys.getInitialKey(2), -1);
 
+  /** Attributes that identify an element, which a part must not repeat. */
+  public static final Set<String> IDENTIFYING_ATTRIBUTES = Set.of("id", "xml:id", "keel-alias");
+
   private AttributeScopes() {}
+
+  /**
+   * Returns whether the attribute {@code name} describes all the content of its node, as a
+   * condition does.
+   */
+  public static boolean appliesToParts(String name) {
+    return !IDENTIFYING_ATTRIBUTES.contains(name) && !name.startsWith("keel-");
+  }
+
+  /** Returns the attributes that apply to parts, and in which two nodes differ. */
+  public static List<String> listDifferences(Node first, Node second) {
+    Map<String, String> firstValues = NodeViews.getAttributes(first);
+    Map<String, String> secondValues = NodeViews.getAttributes(second);
+    return Stream.concat(firstValues.keySet().stream(), secondValues.keySet().stream())
+        .filter(
+            name ->
+                appliesToParts(name)
+                    && !Objects.equals(firstValues.get(name), secondValues.get(name)))
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  /** Returns whether someone who saw {@code member} in {@code host} has given that {@code name}. */
+  public static boolean isChangedSinceJoin(Node host, Node member, String name) {
+    return Stream.concat(
+            listScopes(host, name).stream(),
+            ConditionRecords.NAMES.contains(name)
+                ? ConditionRecords.listChanges(host).stream()
+                : Stream.empty())
+        .anyMatch(
+            record ->
+                member.getDeleteMarkers().stream()
+                    .anyMatch(join -> PackedIds.isCovered(join.id(), record.context())));
+  }
+
+  /**
+   * Returns whether someone who saw {@code first} and {@code second} apart has made an attribute
+   * differ, after the split or separation of {@code second}. Merging them would extend or remove
+   * it.
+   */
+  public static boolean hasChangeOfOnePart(NodeSource nodes, Node first, Node second) {
+    for (String name : listDifferences(first, second)) {
+      if (ConditionRecords.NAMES.contains(name)
+          && second.isPart()
+          && !Joins.wasJoined(nodes, second)
+          && listScopes(first, name).stream()
+              .noneMatch(scope -> isUnseenPart(nodes, first, scope, second))) {
+        return true; // Also if the text before it has been joined to one with other conditions.
+      }
+      for (Node changed : List.of(first, second)) {
+        for (Entry.CrossingContext scope : listScopes(changed, name)) {
+          if (!isAcknowledged(second, scope) && !isUnseenPart(nodes, changed, scope, second)) {
+            return true;
+          }
+        }
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Returns a context that covers at least the conflicting values that {@code part} was created
+   * with.
+   */
+  public static long[] getCreationContext(Node part) {
+    return listRecords(part).stream()
+        .filter(
+            each ->
+                !isScope(each)
+                    && PackedIds.getSiteIndex(each.id()) == PackedIds.getSiteIndex(part.id))
+        .mapToLong(Entry::id)
+        .sorted()
+        .limit(1)
+        .toArray();
+  }
+
+  private static boolean isUnseenPart(
+      NodeSource nodes, Node node, Entry.CrossingContext scope, Node part) {
+    return listUnseenParts(nodes, node, scope).stream().anyMatch(each -> each.id == part.id);
+  }
+
+  private static boolean isAcknowledged(Node part, Entry scope) {
+    return listRecords(part).stream()
+        .anyMatch(each -> !isScope(each) && PackedIds.isCovered(scope.id(), each.context()));
+  }
 
   public static boolean isRecordKey(int[] key) {
     return OrderKeys.getCommonLength(key, KEY_PREFIX) == KEY_PREFIX.length;
@@ -103,12 +192,8 @@ public final class AttributeScopes {
     for (Entry.CrossingContext scope : listRecords(node)) {
       for (Node part : isScope(scope) ? listUnseenParts(nodes, node, scope) : List.<Node>of()) {
         Map<String, String> attributes = NodeViews.getAttributes(node);
-        Map<String, String> partAttributes = NodeViews.getAttributes(part);
-        Set<String> names = new TreeSet<>(attributes.keySet());
-        names.addAll(partAttributes.keySet());
-        for (String name : names) {
+        for (String name : listDifferences(node, part)) {
           if (Arrays.equals(scope.key(), createKey(name))
-              && !Objects.equals(attributes.get(name), partAttributes.get(name))
               && !hasChosenValue(node, part, name, scope)) {
             Conflict.Side change =
                 new Conflict.Side(
@@ -135,8 +220,7 @@ public final class AttributeScopes {
    * on {@code part}. A choice to follow {@code node} is no value of the part's own.
    */
   private static boolean hasChosenValue(Node node, Node part, String name, Entry scope) {
-    return listRecords(part).stream()
-            .anyMatch(each -> !isScope(each) && PackedIds.isCovered(scope.id(), each.context()))
+    return isAcknowledged(part, scope)
         || part.getValues(EntryKind.ATTRIBUTE).stream()
             .anyMatch(
                 value ->

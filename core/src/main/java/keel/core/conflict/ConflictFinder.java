@@ -72,6 +72,17 @@ public final class ConflictFinder {
           .forEach(
               (name, sides) ->
                   finder.addConflict(Conflict.Kind.CONCURRENT_SPLIT, name, 0, 0, sides, 0));
+      List<Conflict.Side> conditionSides =
+          ConditionConflicts.findSides(nodes, finder.text.listMembers());
+      if (!conditionSides.isEmpty()) {
+        finder.addConflict(
+            Conflict.Kind.CONCURRENT_CONDITION,
+            ConditionRecords.NAMES.getFirst(),
+            0,
+            0,
+            conditionSides,
+            0);
+      }
       List<Conflict.Side> tableSides =
           TableConflicts.findSides(nodes, node, source -> hasLateEdit(nodes, source));
       if (!tableSides.isEmpty()) {

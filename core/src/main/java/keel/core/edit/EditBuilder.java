@@ -30,6 +30,7 @@ import keel.core.edit.text.TextConflictResolver;
 import keel.core.edit.text.TextOperations;
 import keel.core.edit.text.TextReverter;
 import keel.core.edit.text.UnseenMarks;
+import keel.core.edit.tree.ConditionRecorder;
 import keel.core.edit.tree.DeleteOperations;
 import keel.core.edit.tree.InsertOperations;
 import keel.core.edit.tree.JoinOperations;
@@ -185,7 +186,9 @@ public final class EditBuilder {
     }
     divideSpans(author, divider);
     sides.closeDeferredSides();
-    OrderRecorder.recordOrder(edit, operations, this::finishTexts);
+    ConditionRecorder conditions = new ConditionRecorder(edit, workspace.tree(), baseVersion);
+    conditions.recordChanges();
+    OrderRecorder.recordOrder(edit, operations, conditions, this::finishTexts);
   }
 
   /** The copies have the present content, whatever the author of the request saw. */
@@ -567,7 +570,8 @@ public final class EditBuilder {
 
   /** If the split stays, so do the children that this undo has just taken out of {@code part}. */
   private void revertTextSplit(Node part, long family) {
-    if (splits.removeSplit(part) || joins.rejoinText(part, family)) {
+    if (splits.removeSplit(part)
+        || (!splits.hasForeignLabel(part) && joins.rejoinText(part, family))) {
       return;
     }
     edit.reportSkipped(part.id);

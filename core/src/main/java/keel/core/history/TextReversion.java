@@ -12,6 +12,7 @@ import keel.core.Mark;
 import keel.core.NodeState;
 import keel.core.Operation;
 import keel.core.Position;
+import keel.core.conflict.ConditionRecords;
 import keel.core.paragraph.NodeText;
 import keel.core.state.Boundaries;
 import keel.core.state.Entry;
@@ -53,8 +54,12 @@ record TextReversion(NodeSource nodes, Node node, NodeVersion earlier, List<Oper
     for (int index = 0; index < pieces.size(); index++) {
       Piece piece = pieces.get(index);
       boolean isPart = piece.host.state == NodeState.LIVE && piece.members.contains(piece.host.id);
-      if (index > 0 && !(isPart && follows(piece.host, pieces.get(index - 1).host))) {
-        break; // Someone has given that text another position, where it stays.
+      if (index > 0
+          && !(isPart
+              && follows(piece.host, pieces.get(index - 1).host)
+              && ConditionRecords.getConditions(piece.host)
+                  .equals(ConditionRecords.getConditions(node)))) {
+        break; // Someone has given that text another position or other hulls, with which it stays.
       }
       NodeText shown = NodeText.of(nodes, piece.host);
       if (index > 0) {

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import keel.core.ArchiveUnavailableException;
@@ -199,6 +200,11 @@ public abstract class NodeSource {
   /** Returns the parent under the placement in effect, or null for the root. */
   public @Nullable Node getParent(Node node) {
     return node.placement.family() == PackedIds.NONE ? null : getOwner(node.placement);
+  }
+
+  /** Runs {@code test}, which the conflict index repeats by itself when an ancestor changes. */
+  public boolean testUnrecorded(BooleanSupplier test) {
+    return test.getAsBoolean();
   }
 
   public boolean isAncestorOrSelf(Node node, Node descendant) {

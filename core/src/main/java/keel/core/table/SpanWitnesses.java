@@ -36,7 +36,7 @@ public final class SpanWitnesses {
    * tests, has missed.
    */
   public static boolean isUnseenWitness(Entry.Value value, LongPredicate isCovered) {
-    return value.name().equals(SEPARATED) || value.name().equals(EXTENDED)
+    return (value.name().equals(SEPARATED) || value.name().equals(EXTENDED))
         ? !value.isInitial() && !isCovered.test(value.origin())
         : value.name().startsWith(COVERS)
             && isCovered.test(value.origin())

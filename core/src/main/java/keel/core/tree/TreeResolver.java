@@ -102,7 +102,14 @@ public final class TreeResolver {
 
   /** As {@link #readContext(Node)}, and passes every id of the content to {@code idListener}. */
   public long[] readContext(Node root, LongConsumer idListener) {
-    return uncached.readContext(root, idListener);
+    return uncached.readContext(root, true, idListener);
+  }
+
+  /**
+   * As {@link #readContext(Node, LongConsumer)}, with the entries that only the merge rules read.
+   */
+  public long[] readFullContext(Node root, LongConsumer idListener) {
+    return uncached.readContext(root, false, idListener);
   }
 
   public void resolve() {

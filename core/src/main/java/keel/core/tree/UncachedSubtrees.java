@@ -68,8 +68,8 @@ final class UncachedSubtrees {
   }
 
   /** See {@link TreeResolver#readContext}. */
-  long[] readContext(Node root, LongConsumer idListener) {
-    DeleteContext context = new DeleteContext(root.id, true, idListener);
+  long[] readContext(Node root, boolean isContentOnly, LongConsumer idListener) {
+    DeleteContext context = new DeleteContext(root.id, isContentOnly, idListener);
     for (LongArrayList ids = LongArrayList.of(root.id); !ids.isEmpty(); ) {
       long id = ids.popLong();
       if (nodes.readOutline(id, outline, Detail.CONTENT) && outline.isPlain) {

@@ -67,6 +67,7 @@ public final class ConflictIndex {
           }
           stale.addAll(readers.removeKey(change));
         });
+    new ConditionCandidates(nodes).addCandidates(changes, stale);
     long[] ids = stale.toLongArray();
     Arrays.sort(ids); // Neighbours share their block.
     repeatSearches(nodes, ids);

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import keel.core.state.Node;
 import keel.core.state.NodeSource;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,7 @@ final class ReadRecorder extends NodeSource {
   private final Long2ObjectLinkedOpenHashMap<Node> cache;
 
   private final Set<Node> readNodes = new HashSet<>();
+  private boolean isRecording = true;
 
   ReadRecorder(NodeSource source) {
     this(source, new Long2ObjectLinkedOpenHashMap<>());
@@ -50,10 +52,20 @@ final class ReadRecorder extends NodeSource {
       }
       cache.put(id, node);
     }
-    if (readNodes.add(node)) {
+    if (isRecording && readNodes.add(node)) {
       node.hasReadChildren = false;
     }
     return node;
+  }
+
+  @Override
+  public boolean testUnrecorded(BooleanSupplier test) {
+    isRecording = false;
+    try {
+      return test.getAsBoolean();
+    } finally {
+      isRecording = true;
+    }
   }
 
   /** Returns the reads in the notation of {@link ChangeLog}. */

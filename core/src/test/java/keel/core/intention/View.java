@@ -127,6 +127,7 @@ final class View {
     List<NodeView> children = listChildren(node.id());
     return names.apply(node.id())
         + (node.label().isEmpty() ? "" : "=" + node.label())
+        + (node.attributes().containsKey("condition") ? node.attributes().values() : "")
         + (node.state() == NodeState.RETAINED ? "*" : "")
         + (node.text().isEmpty() ? "" : "'" + node.text() + "'")
         + (children.isEmpty()
@@ -136,7 +137,7 @@ final class View {
                 .collect(Collectors.joining(" ", "(", ")")));
   }
 
-  private NodeView findNode(Id id) {
+  NodeView findNode(Id id) {
     return nodes.containsKey(id) ? nodes.get(id) : deletedNodes.get(id);
   }
 

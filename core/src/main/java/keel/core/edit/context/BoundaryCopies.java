@@ -125,7 +125,7 @@ public record BoundaryCopies(EditContext edit) {
   public void removeEntry(Node node, Entry entry) {
     edit.removeEntry(node.id, entry.id());
     removeCopies(node, entry.id());
-    if (entry instanceof Entry.Ranged && Joins.hasJoinInFamily(edit.nodes, node)) {
+    if (Joins.hasJoinInFamily(edit.nodes, node)) {
       removeCopies(findLastTextMember(node), entry.id());
     }
     removeChildAnchorCopies(node, entry.id());

@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import keel.core.ArchiveUnavailableException;
 import keel.core.NodeState;
 import keel.core.conflict.AttributeScopes;
+import keel.core.conflict.ConditionRecords;
 import keel.core.conflict.Displacement;
 import keel.core.conflict.Regroupings;
 import keel.core.conflict.TextEnds;
@@ -113,6 +114,7 @@ record Crossings(EditContext edit) {
     } else {
       removeTextEnds(host);
     }
+    new AttributeCopier(edit, host).copyChangesSinceJoin(node);
     LongList seenIds = AttributeScopes.listScopeIds(edit.nodes, host);
     seenIds.removeIf((long id) -> !edit.isKnownToAuthor(id));
     node.getDeleteMarkers().forEach(marker -> seenIds.add(marker.id()));
@@ -499,6 +501,7 @@ record Crossings(EditContext edit) {
   private static boolean hasKey(Node node, int[] key) {
     return Arrays.equals(key, Regroupings.WITHDRAWN_KEY)
         || AttributeScopes.isRecordKey(key)
+        || ConditionRecords.isRecordKey(key)
         || (node.isPart() && Arrays.equals(key, node.getBoundaryKey()))
         || Placements.hasKey(node, key);
   }

@@ -6,6 +6,7 @@ import java.util.Map;
 import keel.core.InvalidOperationException;
 import keel.core.NodeState;
 import keel.core.Position;
+import keel.core.conflict.AttributeScopes;
 import keel.core.edit.context.Arguments;
 import keel.core.edit.context.BaseVersion;
 import keel.core.edit.context.BoundaryCopies;
@@ -101,6 +102,7 @@ public final class JoinOperations {
             && !new Crossings(edit).hasChildBefore(target, node)
             && endsWithFamily(target, family)
             && !holdsPreviousPart(target, node)
+            && !AttributeScopes.hasChangeOfOnePart(nodes, target, node)
             && ChildLists.getVisibleChildren(nodes, node)
                 .longStream()
                 .allMatch(child -> edit.isByUndoingAuthor(nodes.getNode(child).placement.id()));

@@ -67,7 +67,10 @@ public final class OrderRecorder {
    * @param textFinisher writes the pending text heads
    */
   public static void recordOrder(
-      EditContext edit, List<Operation> operations, Runnable textFinisher) {
+      EditContext edit,
+      List<Operation> operations,
+      ConditionRecorder conditions,
+      Runnable textFinisher) {
     List<Node> changed = new ArrayList<>(0);
     for (Node node : edit.nodes.getTouchedNodes()) {
       if (hasNewPlacement(node) || hasNewVisibility(node)) {
@@ -79,7 +82,9 @@ public final class OrderRecorder {
       OrderRecorder recorder =
           new OrderRecorder(
               edit, operations.stream().anyMatch(Operation.Resolve.class::isInstance));
-      recorder.addReorderings(edit.nodes.queryFrozen(() -> recorder.addDrafts(changed)));
+      List<Node> positioned = edit.nodes.queryFrozen(() -> recorder.addDrafts(changed));
+      recorder.addReorderings(positioned);
+      conditions.recordPositions(positioned, recorder.before);
       recorder.writeEntries();
     }
   }

@@ -1,12 +1,10 @@
 package keel.core.edit.tree;
 
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -46,8 +44,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The two splits, which insert a boundary and move nothing, and their undo, which removes it. */
 public final class SplitOperations {
-  /** Attributes that identify an element, which a part must not repeat. */
-  private static final Set<String> IDENTIFYING_ATTRIBUTES = Set.of("id", "xml:id", "keel-alias");
 
   private final EditContext edit;
   private final NodeTable nodes;
@@ -74,14 +70,6 @@ public final class SplitOperations {
     copies = new BoundaryCopies(edit);
     keys = new ChildKeys(edit);
     crossings = new Crossings(edit);
-  }
-
-  /**
-   * Returns whether the attribute {@code name} describes all the content of its node, as a
-   * condition does.
-   */
-  static boolean appliesToParts(String name) {
-    return !IDENTIFYING_ATTRIBUTES.contains(name) && !name.startsWith("keel-");
   }
 
   public void splitChildren(Node node, Node at, @Nullable String label) {
@@ -189,6 +177,7 @@ public final class SplitOperations {
                 : boundaries.getMember(index));
     if (previous == null
         || !isDirectlyBefore(previous, boundaries.getMember(index), part)
+        || AttributeScopes.hasChangeOfOnePart(nodes, previous, part)
         || (kind == EntryKind.TEXT_BOUNDARY && crossings.hasChildBefore(previous, part))) {
       return false;
     }
@@ -320,8 +309,9 @@ public final class SplitOperations {
             .anyMatch(mark -> mark.attributes().containsKey("id"))) {
       attributes.putIfAbsent(Operation.SplitText.ORIGIN_ATTRIBUTE, "");
     }
-    attributes.keySet().removeAll(IDENTIFYING_ATTRIBUTES);
+    attributes.keySet().removeAll(AttributeScopes.IDENTIFYING_ATTRIBUTES);
     edit.insertInitialValues(id, label, attributes);
+    new AttributeCopier(edit, source).copyConflicts(nodes.getNode(id));
     LongList scopeIds = AttributeScopes.listScopeIds(nodes, source);
     if (!scopeIds.isEmpty()) {
       edit.insertEntry(id, AttributeScopes.createAcknowledgement(edit.createId(), scopeIds));
@@ -557,9 +547,18 @@ public final class SplitOperations {
     }
   }
 
+  /** Returns whether another author has named {@code part}, which a join would hide. */
+  public boolean hasForeignLabel(Node part) {
+    return part.isPart()
+        && part.state == NodeState.LIVE
+        && copies.hasValueCopy(part)
+        && part.getValues(EntryKind.LABEL).stream()
+            .anyMatch(label -> !label.isInitial() && !edit.isByUndoingAuthor(label.origin()));
+  }
+
   private boolean hasOwnContent(Node part) {
     return (copies.hasValueCopy(part)
-            && new ForeignContent(edit, LongArrays.EMPTY_ARRAY).isInValues(part))
+            && new ForeignContent(edit, AttributeScopes.getCreationContext(part)).isInValues(part))
         || (part.getSplitKind() == EntryKind.CHILD_BOUNDARY
             ? part.hasKind(EntryKind.TEXT_BOUNDARY)
                 || part.text.length() > 0

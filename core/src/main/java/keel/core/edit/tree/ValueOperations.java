@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongPredicate;
 import keel.core.conflict.AttributeScopes;
+import keel.core.conflict.ConditionRecords;
 import keel.core.edit.context.BoundaryCopies;
 import keel.core.edit.context.EditContext;
 import keel.core.state.Entry;
@@ -148,7 +149,7 @@ public final class ValueOperations {
     }
     for (Entry.Value value : values) {
       if (!hasOrigin(node.getList(kind), value.origin())) {
-        insertValue(node, value);
+        insertValue(node, value, before.isEmpty());
       }
     }
     removeRetractions(node, values, edit::isByUndoingAuthor);
@@ -165,7 +166,7 @@ public final class ValueOperations {
    * change covered.
    */
   private void recordScope(Node node, EntryKind kind, String name, boolean isUndo) {
-    if (kind != EntryKind.ATTRIBUTE || !SplitOperations.appliesToParts(name)) {
+    if (kind != EntryKind.ATTRIBUTE || !AttributeScopes.appliesToParts(name)) {
       return;
     }
     List<Entry.CrossingContext> earlier = AttributeScopes.listScopes(node, name);
@@ -199,7 +200,7 @@ public final class ValueOperations {
     return values.stream().anyMatch(value -> value.origin() == origin);
   }
 
-  private void insertValue(Node node, Entry.Value value) {
+  private void insertValue(Node node, Entry.Value value, boolean isOnlyValue) {
     long id = edit.createId();
     edit.insertEntry(
         node.id, value.withIds(id, value.origin() == PackedIds.NONE ? id : value.origin()));
@@ -208,7 +209,10 @@ public final class ValueOperations {
         value.origin() != PackedIds.NONE
             && PackedIds.getSiteIndex(value.origin()) == PackedIds.getSiteIndex(node.id)
             && !edit.isOwnSite(node.id);
-    if (!value.isInitial() && !isKnownToSplitter) {
+    if ((value.origin() == PackedIds.NONE || (isOnlyValue && !value.isInitial()))
+        && ConditionRecords.NAMES.contains(value.name())) {
+      copies.copyAll(node, id); // The undo of a split would extend the condition to the next part.
+    } else if (!value.isInitial() && !isKnownToSplitter) {
       copies.copyStart(node, id);
     }
   }
@@ -223,6 +227,9 @@ public final class ValueOperations {
     edit.insertEntry(node.id, new Entry.Retraction(id, value.origin()));
     if (isLinked) {
       edit.insertEntry(node.id, new Entry.Retraction(edit.createId(), id));
+    } else if (ConditionRecords.NAMES.contains(value.name())
+        && !edit.isByUndoingAuthor(value.id())) {
+      copies.copyAll(node, id);
     }
   }
 

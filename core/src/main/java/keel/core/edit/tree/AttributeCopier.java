@@ -1,0 +1,54 @@
+package keel.core.edit.tree;
+
+import java.util.List;
+import java.util.Map;
+import keel.core.conflict.AttributeScopes;
+import keel.core.conflict.ConflictFinder;
+import keel.core.edit.context.BoundaryCopies;
+import keel.core.edit.context.EditContext;
+import keel.core.state.Entry;
+import keel.core.state.EntryKind;
+import keel.core.state.Node;
+
+/** Gives a text or children that leave {@code source} the attributes that they had in it. */
+record AttributeCopier(EditContext edit, Node source) {
+  /** Copies what was changed while {@code member} was joined. Call it before its separation. */
+  void copyChangesSinceJoin(Node member) {
+    for (String name : AttributeScopes.listDifferences(source, member)) {
+      if (AttributeScopes.isChangedSinceJoin(source, member, name)) {
+        copyAttribute(member, name);
+      }
+    }
+  }
+
+  /** Gives the new {@code part} each open conflict of an attribute too. */
+  void copyConflicts(Node part) {
+    source.getValues(EntryKind.ATTRIBUTE).stream()
+        .map(Entry.Value::name)
+        .distinct()
+        .filter(name -> AttributeScopes.appliesToParts(name) && hasOpenConflict(name))
+        .forEach(name -> copyAttribute(part, name));
+  }
+
+  private void copyAttribute(Node target, String name) {
+    for (Entry.Value value : target.<Entry.Value>getList(EntryKind.ATTRIBUTE)) {
+      if (value.name().equals(name)) {
+        new BoundaryCopies(edit).removeEntry(target, value);
+      }
+    }
+    List<Entry.Value> values = ValueOperations.listValues(source, EntryKind.ATTRIBUTE, name);
+    if (hasOpenConflict(name)) {
+      for (Entry.Value value : values.reversed()) { // Of equal timestamps, the later id is shown.
+        edit.insertEntry(target.id, value.withIds(edit.createId(), value.origin()));
+      }
+    } else if (!values.isEmpty()) {
+      edit.insertInitialValues(target.id, "", Map.of(name, values.getFirst().value()));
+    }
+  }
+
+  private boolean hasOpenConflict(String name) {
+    return ValueOperations.listValues(source, EntryKind.ATTRIBUTE, name).size() > 1
+        && ConflictFinder.findOpenValueConflicts(edit.nodes, source).stream()
+            .anyMatch(conflict -> name.equals(conflict.attribute()));
+  }
+}

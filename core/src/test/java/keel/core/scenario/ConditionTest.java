@@ -1,0 +1,193 @@
+package keel.core.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import keel.core.Conflict;
+import keel.core.Id;
+import keel.core.Operation;
+import keel.core.Position;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The hulls of a text change only by an author who saw it, or with a conflict. */
+class ConditionTest {
+  private static final String TREE =
+      "R(S(a'Drain. Flush. ' b'Fill. Close. ') T(c'Vent. ' U(d'Test. ')))";
+
+  private static Consumer<Peer> setCondition(String node, String value) {
+    return peer -> peer.setAttribute(node, "condition", value);
+  }
+
+  private static Scenario createScenario(Consumer<Peer> preparation) {
+    Consumer<Peer> insertTree = peer -> peer.insertNode(null, 0, TREE);
+    return new Scenario(insertTree.andThen(preparation));
+  }
+
+  private static String getCondition(Peer peer, String node) {
+    return peer.getNode(node).attributes().get("condition");
+  }
+
+  @Test
+  void insertOrMoveIntoAConcurrentlyMarkedNodeIsListed() {
+    Scenario.parseTree(TREE)
+        .editOffline(setCondition("T", "H-101"))
+        .editOffline(
+            peer -> {
+              peer.moveNode("a", "U", 0);
+              peer.insertNode("T", 0, "e'Stop. '");
+            })
+        .assertConflicts("concurrent_condition:a", "concurrent_condition:e");
+  }
+
+  @Test
+  void moveIntoANodeThatLosesItsMarkOrMovesUnderOneIsListed() {
+    for (Consumer<Peer> change :
+        List.of(setCondition("T", null), peer -> peer.moveNode("U", "S", 0))) {
+      createScenario(setCondition("T", "H-101"))
+          .editOffline(change)
+          .editOffline(peer -> peer.moveNode("b", "U", 0))
+          .assertConflicts("concurrent_condition:b");
+    }
+  }
+
+  @Test
+  void rearrangementInsideAMarkedNodeIsNoConflict() {
+    Scenario.parseTree(TREE)
+        .editOffline(setCondition("S", "H-101").andThen(setCondition("T", "H-102")))
+        .editOffline(
+            peer -> {
+              peer.moveNode("c", "U", 1);
+              peer.splitText("a", "Flush", "t");
+              peer.joinText("b", "t");
+            })
+        .assertConflicts();
+  }
+
+  @Test
+  void undoneMarkOrOtherAttributeIsNoConflict() {
+    createScenario(setCondition("T", "H-101"))
+        .editOffline(
+            peer -> {
+              peer.undoEdit(peer.setAttribute("T", "condition", "H-102"));
+              peer.setAttribute("U", "role", "draft");
+            })
+        .editOffline(peer -> peer.moveNode("a", "U", 0))
+        .assertConflicts();
+  }
+
+  @Test
+  void delayedMoveIntoAMarkedNodeIsListed() {
+    Peer peer = Scenario.createPeers(TREE, 1).getFirst();
+    Operation base = new Operation.Base(List.of(peer.log.getLast().getId()), Map.of());
+    peer.setAttribute("T", "condition", "H-101");
+    peer.apply(new Operation.Move(peer.getId("a"), peer.getId("U"), Position.LAST), base);
+    assertThat(peer.describeConflicts()).containsExactly("concurrent_condition:a");
+  }
+
+  @Test
+  void joinDuringAChangeOfEitherParagraphIsListed() {
+    for (Consumer<Peer> change : List.of(setCondition("a", "H-102"), setCondition("b", null))) {
+      createScenario(setCondition("a", "H-101").andThen(setCondition("b", "H-101")))
+          .editOffline(change)
+          .editOffline(peer -> peer.joinText("b", "a"))
+          .assertConflicts("concurrent_condition:a");
+    }
+  }
+
+  @Test
+  void separatedTextKeepsTheMarkOfTheJoinedParagraph() {
+    List<Peer> peers = Scenario.createPeers(TREE, 2);
+    Id join = peers.getFirst().joinText("b", "a");
+    Peer.synchronize(peers);
+    Id mark = peers.getLast().setAttribute("a", "condition", "H-102");
+    Peer.synchronize(peers);
+    peers.getFirst().undoEdit(join);
+    Peer.synchronize(peers);
+    assertThat(getCondition(peers.getLast(), "b")).isEqualTo("H-102");
+    assertThat(peers.getLast().describeConflicts()).isEmpty();
+    peers.getLast().undoEdit(mark);
+    assertThat(peers.getLast().describeConflicts()).containsExactly("concurrent_split:a");
+  }
+
+  @Test
+  void partGetsTheOpenConflictOfItsMark() {
+    Scenario.parseTree(TREE)
+        .editOffline(setCondition("S", "H-101"))
+        .editOffline(setCondition("S", "H-102"))
+        .forEachOutcome(
+            peers -> {
+              Peer peer = peers.getFirst();
+              String tree = peer.renderTree();
+              Id split = peer.splitNode("S", "b", "V");
+              assertThat(getCondition(peer, "V")).isEqualTo(getCondition(peer, "S"));
+              assertThat(peer.document.listConflicts())
+                  .extracting(Conflict::sides)
+                  .hasSize(2)
+                  .containsOnly(peer.document.listConflicts().getFirst().sides());
+              peer.undoEdit(split);
+              assertThat(peer.renderTree()).isEqualTo(tree);
+            });
+  }
+
+  @Test
+  void splitStaysIfOnePartIsMarkedBeforeOrDuringItsUndo() {
+    for (boolean isSection : List.of(false, true)) {
+      for (boolean isConcurrent : List.of(false, true)) {
+        for (String marked : List.of(isSection ? "S" : "a", "V")) {
+          List<Peer> peers = Scenario.createPeers(TREE, 2);
+          Peer splitter = peers.getFirst();
+          Id split =
+              isSection ? splitter.splitNode("S", "b", "V") : splitter.splitText("a", "Flush", "V");
+          Peer.synchronize(peers);
+          String tree = splitter.renderTree();
+          peers.getLast().setAttribute(marked, "condition", "H-102");
+          Peer.synchronize(isConcurrent ? List.of() : peers);
+          Id undo = splitter.undoEdit(split);
+          Peer.synchronize(peers);
+          assertThat(splitter.renderTree()).isEqualTo(tree);
+          assertThat(splitter.document.listSkippedNodes(undo).isEmpty()).isEqualTo(isConcurrent);
+        }
+      }
+    }
+  }
+
+  @Test
+  void splitStaysIfAnotherAuthorHasNamedItsPart() {
+    List<Peer> peers = Scenario.createPeers(TREE, 2);
+    Id split = peers.getFirst().splitText("a", "Flush", "t");
+    Peer.synchronize(peers);
+    peers.getLast().relabelNode("t", "Afloat");
+    Peer.synchronize(peers);
+    peers.getFirst().undoEdit(split);
+    assertThat(peers.getFirst().renderTree()).contains("Afloat'Flush. '");
+  }
+
+  @Test
+  @ExpectedToFail("only the node that was marked compares its parts, and it has another mark now")
+  void concurrentPartOfASplitOffMarkIsListed() {
+    Scenario.parseTree(TREE)
+        .editOffline(peer -> peer.splitNode("S", "b", "V"))
+        .editOffline(
+            peer -> {
+              peer.setAttribute("S", "condition", "H-101");
+              peer.splitNode("S", "a", "W");
+              peer.setAttribute("S", "condition", "H-102");
+            })
+        .forEachOutcome(peers -> assertThat(peers.getFirst().describeConflicts()).isNotEmpty());
+  }
+
+  @Test
+  void splitStaysIfTheMarkOfOnePartIsRedoneDuringItsUndo() {
+    List<Peer> peers = Scenario.createPeers(TREE, 2);
+    Id split = peers.getFirst().splitNode("S", "b", "V");
+    Peer.synchronize(peers);
+    Peer marker = peers.getLast();
+    marker.undoEdit(marker.undoEdit(marker.setAttribute("S", "condition", "H-102")));
+    peers.getFirst().undoEdit(split);
+    Peer.synchronize(peers);
+    assertThat(marker.renderTree()).contains("V(");
+  }
+}

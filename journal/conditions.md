@@ -1,0 +1,36 @@
+# Content that arrives under a concurrent hull mark
+
+## Problem
+
+A hull mark applies to a whole subtree, and to all text that is joined to a paragraph. Independent testers (models) found six ways in which a move, join, split or undo
+changed the hulls of a text silently. The intention checker had no attributes, so it saw none.
+
+The invariant: the hulls of a text change only if someone who saw that text marks or moves it, or a conflict is listed.
+
+## Design
+
+An edit that changes the conditions of a subtree writes a *change* record on its root, with the highest ids in that subtree. An edit that positions a node under a condition
+writes an *arrival* record. Both cover the change records of the ancestors, and have a hash of their conditions. A positioned node is in conflict if an ancestor has a change
+that did not see it there, no record on the path has seen both, and the hash differs from the present one. Where no condition is near, an edit writes nothing.
+Earlier releases wrote no records, so their states get no new conflict.
+
+Only `condition` and `product` count. With every attribute, each change of a chapter's `role` would conflict with all concurrent inserts in it.
+
+## Options for finding the conflicts
+
+Only the last was built; the others were rejected on paper.
+
+| Option | Objection |
+| --- | --- |
+| The marked node searches its subtree | Each key in a marked chapter repeats that search, and the hull filter reads the conflicts of a marked ancestor for each reference. |
+| Each positioned node reads its ancestors, as a recorded read | Each change of a chapter repeats the searches of all its nodes, also in a manual without hulls. |
+| An unrecorded read, and `ConditionCandidates` walks the subtree of a changed node that is under a change record | Chosen. |
+
+## Results and limits
+
+The first version failed 7 of 1,500 histories of the new workload `conditions`. A context has only the highest id of each site, so a record that a marker wrote on the moved node itself
+seemed to have seen the move. Later runs found inserted and then joined or split nodes, and the undo of a split whose first part had been joined to another mark.
+
+- A row has no `SeenOrder`, so a new row takes a concurrent mark of its table without a conflict. So do words that are typed in a paragraph.
+- The undo of a move or deletion inside a node that is marked concurrently is a needless conflict: the withdrawn position is no longer stored.
+- A part is compared only with the node that was marked. If that is split and marked again, a concurrent part lacks the first mark silently; `ConditionTest` has it as an expected failure.
