@@ -48,7 +48,6 @@ class SimulationTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void fiveJoinersInTwoSitesFinishInTime() throws InterruptedException {
     assertThat(new SeedRange(430013503, 1, 0).run(1).failures().values()).isEmpty();
   }

@@ -20,13 +20,14 @@ import keel.replication.wire.StateEnvelope;
  * Saves the member table and the confirmed counters of {@link UnsentEdits} in an {@link
  * AddressStore}.
  *
- * <p>The {@link StateEnvelope} holds the wall-clock time of writing, the sightings, the counters
- * and any given addresses. The sightings of version 1 lack the upgrade flag and the device key.
- * Versions 1 and 2 omit the sites that are confirmed in full.
+ * <p>The {@link StateEnvelope} holds the wall-clock time of writing, the sightings, the counters,
+ * the once-linked addresses (from version 4) and any given addresses. The sightings of version 1
+ * lack the upgrade flag and the device key. Versions 1 and 2 omit the sites that are confirmed in
+ * full.
  */
 public final class StoredState {
   /** "KEELPEER" in ASCII, little-endian. */
-  private static final StateEnvelope ENVELOPE = new StateEnvelope(0x524545504c45454bL, 3);
+  private static final StateEnvelope ENVELOPE = new StateEnvelope(0x524545504c45454bL, 4);
 
   /** While fewer members are saved, a crash could isolate this peer, so each new one is urgent. */
   private static final int SMALL_TABLE_MEMBER_COUNT = 16;
@@ -70,6 +71,9 @@ public final class StoredState {
         writtenMillis,
         content.version() > 1 ? Sighting.Format.STORED : Sighting.Format.FIRST_RELEASE);
     Counters confirmed = Counters.readFrom(reader);
+    if (content.version() >= 4) {
+      table.readLinkedAddresses(reader);
+    }
     table.readGivenAddresses(reader);
     return new UnconfirmedRanges.Saved(confirmed, content.version() < 3 ? writtenMillis : 0);
   }
@@ -145,6 +149,7 @@ public final class StoredState {
           MemberTable.writeSightings(
               writer, table.listSightings(), nowMillis, Sighting.Format.STORED);
           confirmed.writeTo(writer);
+          table.writeLinkedAddresses(writer);
           table.writeGivenAddresses(writer);
         });
   }

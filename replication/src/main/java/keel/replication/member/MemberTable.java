@@ -27,6 +27,8 @@ public final class MemberTable {
 
   private static final int MAX_GIVEN_ADDRESS_COUNT = 32;
 
+  private static final int MAX_LINKED_ADDRESS_COUNT = 32;
+
   /** An address is dropped once its device has been seen this much later at another one. */
   private static final long SUPERSEDED_MILLIS = 60_000;
 
@@ -38,7 +40,7 @@ public final class MemberTable {
     return members.values();
   }
 
-  /** Returns a number that grows whenever an address or a device is added. */
+  /** Returns a number that grows whenever an address, a device or a far contact is added. */
   public long getAdditionCount() {
     return additionCount;
   }
@@ -91,6 +93,14 @@ public final class MemberTable {
   public void recordSighting(Sighting sighting) {
     getOrAdd(sighting.address()).sighting = sighting;
     recordDevice(sighting);
+  }
+
+  /** Records that {@code member} has a link to the device {@code deviceId} at {@code nowMillis}. */
+  public void recordLink(Member member, int deviceId, boolean isFar, long nowMillis) {
+    additionCount += isFar && !member.wasFar ? 1 : 0;
+    member.linkedMillis = nowMillis;
+    member.linkedDeviceId = deviceId;
+    member.wasFar = isFar;
   }
 
   private void recordDevice(Sighting sighting) {
@@ -154,6 +164,30 @@ public final class MemberTable {
         && !sightingsByDevice.containsKey(sighting.getIdentity())
         && sightingsByDevice.values().stream()
             .anyMatch(known -> known.deviceId() == sighting.deviceId());
+  }
+
+  /** Writes the first once-linked addresses in {@link Member#CONTACT_ORDER}. */
+  public void writeLinkedAddresses(ByteWriter writer) {
+    List<Member> linked =
+        members.values().stream()
+            .filter(member -> member.linkedMillis != Member.NEVER)
+            .sorted(Member.CONTACT_ORDER)
+            .limit(MAX_LINKED_ADDRESS_COUNT)
+            .toList();
+    writer.writeVarint(linked.size());
+    for (Member member : linked) {
+      writeAddress(writer, member.address);
+      writer.writeByte(member.wasFar ? 1 : 0);
+    }
+  }
+
+  /** Reads what {@link #writeLinkedAddresses} wrote. */
+  public void readLinkedAddresses(ByteReader reader) {
+    for (int remainingCount = reader.readCount(); remainingCount > 0; remainingCount--) {
+      Member member = getOrAdd(readAddress(reader));
+      member.linkedMillis = Member.NEVER + remainingCount;
+      member.wasFar = reader.readInt(1) == 1;
+    }
   }
 
   /** Writes the given addresses of this run, and then as many of earlier runs as fit the limit. */

@@ -9,32 +9,27 @@ import keel.replication.wire.DistanceMeter;
 import keel.replication.wire.Tuning;
 
 /**
- * Tells the {@link Dialer} which members are far, and which of those need a link nevertheless. One
- * measurement counts for a member's whole zone. A wrong result does not last: a far link in the
- * tree goes on measuring, and joins two zones once it is near.
+ * Tells the {@link Dialer} which members are far. One measurement counts for a member's whole zone.
+ * A wrong result does not last: a far link in the tree goes on measuring, and joins two zones once
+ * it is near.
  */
 final class Distances {
   private static final long LIFETIME_MILLIS = 3_600_000;
 
-  /** Gossip reports some member of a connected zone more often than this. */
-  private static final long ZONE_TIMEOUT_MILLIS = 180_000;
-
   private final Context context;
   private final Overlay overlay;
   private final SpanningTree tree;
+  private final ReachableSet reachable;
 
   /** For each zone, the monotonic time at which one of its members was measured as far. */
   private final Map<Integer, Long> farZoneMillis = new HashMap<>();
 
-  /** For each zone, the wall-clock time of the latest sighting of a member. */
-  private final Map<Integer, Long> zoneSightingMillis = new HashMap<>();
-
-  private boolean hasZoneSightings;
   private long narrowMillis = Member.NEVER;
   private int ownZoneId;
   private int nearCount;
 
-  Distances(Context context, Overlay overlay, SpanningTree tree) {
+  Distances(Context context, Overlay overlay, SpanningTree tree, ReachableSet reachable) {
+    this.reachable = reachable;
     this.context = context;
     this.overlay = overlay;
     this.tree = tree;
@@ -43,11 +38,14 @@ final class Distances {
   /** Call it before the queries, after any change of the links. */
   void updateLinks() {
     ownZoneId = tree.getPlacement().zoneId();
-    hasZoneSightings = false;
     nearCount = 0;
     for (Connection neighbor : context.neighbors) {
       nearCount += neighbor.isSuspect() || neighbor.isFar() ? 0 : 1;
       Member member = neighbor.getDialableMember();
+      if (member != null && neighbor.sighting != null) {
+        overlay.table.recordLink(
+            member, neighbor.sighting.deviceId(), neighbor.isFar(), context.getMillis());
+      }
       if (member != null && neighbor.distance.isMeasuredNarrow() && !isNarrow(member)) {
         member.narrowMillis = context.getMillis();
         narrowMillis = member.narrowMillis;
@@ -128,30 +126,6 @@ final class Distances {
         && ((nearCount >= Overlay.MIN_NEIGHBOR_COUNT && !tree.isCrossingPeer())
             || isRecent(farZoneMillis.getOrDefault(member.getZoneId(), Member.NEVER))
             // A firewall or NAT prevents the measurement.
-            || (member.isUnreachable && !isZoneMissing(member)));
-  }
-
-  /** Returns whether the zone of {@code member} may have become a tree of its own. */
-  boolean isZoneMissing(Member member) {
-    long nowMillis = context.scheduler.getWallClockMillis();
-    return getZoneSightingMillis(member)
-        < Math.max(tree.getRootSinceMillis(), nowMillis - ZONE_TIMEOUT_MILLIS);
-  }
-
-  /** Returns the wall-clock time of the latest sighting of {@code member} or in its other zone. */
-  long getZoneSightingMillis(Member member) {
-    if (!isInOtherZone(member)) {
-      return member.getLastSeenMillis();
-    }
-    if (!hasZoneSightings) {
-      hasZoneSightings = true;
-      zoneSightingMillis.clear();
-      for (Member known : overlay.table.getMembers()) {
-        if (isInOtherZone(known)) {
-          zoneSightingMillis.merge(known.getZoneId(), known.getLastSeenMillis(), Math::max);
-        }
-      }
-    }
-    return zoneSightingMillis.getOrDefault(member.getZoneId(), 0L);
+            || (member.isUnreachable && reachable.containsZone(member.getZoneId())));
   }
 }

@@ -79,7 +79,12 @@ public enum MessageType {
    */
   NUMBERED,
   /** No fields; one for each numbered message that has arrived on this subflow. */
-  ACKNOWLEDGEMENT;
+  ACKNOWLEDGEMENT,
+  /**
+   * The sender's role on this link of the tree, and the changes of its set of reachable devices and
+   * zones. On an idle link it is repeated without changes, as a sign of life.
+   */
+  REACHABLE;
 
   private static final MessageType[] VALUES = values();
 

@@ -22,6 +22,9 @@ public final class Tuning {
   /** The interval of heartbeats on an idle far link, which may be metered. */
   public static final long IDLE_HEARTBEAT_MILLIS = 30_000;
 
+  /** The longest silence on an idle far link of the tree, so that a failure is noticed in time. */
+  public static final long IDLE_KEEPALIVE_MILLIS = 4000;
+
   /**
    * The delay that a busy peer can cause. Only after it does a costlier alternative start, such as
    * another link instead of the tree, or the whole state instead of a difference.

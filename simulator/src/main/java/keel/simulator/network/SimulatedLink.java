@@ -27,6 +27,7 @@ public final class SimulatedLink implements Link {
   private @Nullable SimulatedLink remote;
   private boolean isOpen;
   private boolean isClosed;
+  private boolean dropsPackets;
 
   private long unreadBytes;
   private long backoffMicros;
@@ -135,6 +136,11 @@ public final class SimulatedLink implements Link {
     }
   }
 
+  /** Drops all further packets of this end, and tells neither end. */
+  public void dropAllPackets() {
+    dropsPackets = true;
+  }
+
   /** Drops what is unsent, as a power loss does. */
   void discardPackets() {
     inFlight.clear();
@@ -170,7 +176,7 @@ public final class SimulatedLink implements Link {
     }
     SimulatedProcess receiver = getRemoteEnd().owner;
     SimulatedProcess machine = network.findProcess(receiver.address);
-    if (machine == null || !network.isDelivered(owner, machine)) {
+    if (dropsPackets || machine == null || !network.isDelivered(owner, machine)) {
       backoffMicros = Math.clamp(2 * backoffMicros, MIN_BACKOFF_MICROS, MAX_BACKOFF_MICROS);
       network.schedule(backoffMicros, () -> transmit(true));
       return;

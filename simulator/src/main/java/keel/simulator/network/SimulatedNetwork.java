@@ -163,6 +163,7 @@ public final class SimulatedNetwork {
       schedule(2 * drawDelay(), () -> client.execute(near::reportConnected));
     } else if (server == null
         || server.isInboundBlocked
+        || (client.dialsOnlyOwnZone && client.zone != server.zone)
         || !isDelivered(client, server)
         || !isDelivered(server, client)) {
       if (server != null && server.zone != client.zone && server.side == client.side) {

@@ -29,6 +29,12 @@ public abstract class SimulatedProcess implements Scheduler, Transport {
   /** Whether a firewall drops the connection attempts of other processes. */
   public boolean isInboundBlocked;
 
+  /**
+   * Whether its connection attempts to other zones are dropped, by their NAT or for lack of a
+   * route.
+   */
+  public boolean dialsOnlyOwnZone;
+
   /** The error of the wall clock. */
   public long clockOffsetMillis;
 

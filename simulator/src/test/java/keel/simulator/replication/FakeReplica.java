@@ -522,6 +522,9 @@ final class FakeReplica implements Replica {
     return new CheckpointSink() {
       @Override
       public CompletableFuture<Boolean> acceptChunk(byte[] sent) {
+        if (isDiskFull && sent[0] == 2) {
+          return CompletableFuture.failedFuture(new IllegalStateException("no space left"));
+        }
         boolean isRetained = sent[0] == 3;
         byte[] chunk = isRetained ? chunksByDigest.get(ByteBuffer.wrap(sent).getLong(1)) : sent;
         storedChunkCount += isRetained ? 0 : 1;

@@ -65,6 +65,7 @@ final class SimulatedCluster {
     peers.add(new SimulatedPeer(network, address, peer.replica, peer.storedState));
     peers.getLast().side = peer.side;
     peers.getLast().zone = peer.zone;
+    peers.getLast().dialsOnlyOwnZone = peer.dialsOnlyOwnZone;
     return peers.getLast();
   }
 

@@ -79,6 +79,41 @@ class SitesTest {
   }
 
   @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void farJoinersOfASmallManualDoNotWaitForEachOther(long seed) {
+    SimulatedCluster cluster = new SimulatedCluster(seed, 1);
+    for (int zone = 1; zone <= 5; zone++) {
+      SimulatedPeer joiner = cluster.joinPeer(cluster.peers.getFirst());
+      joiner.zone = zone;
+      joiner.isInboundBlocked = true;
+      cluster.network.connectZones(0, zone, new AccessLink(10, 120));
+    }
+
+    cluster.network.runUntil(cluster::hasConverged, 3000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void farJoinerWithAFullDiskBlocksNoOtherAndBacksOff(long seed) {
+    SimulatedSites sites = new SimulatedSites(seed, 1, 0, new AccessLink(50, 80));
+    SimulatedPeer source = sites.cluster.peers.getFirst();
+    source.makeEdits(20, 100_000);
+    SimulatedPeer failing = sites.cluster.joinPeer(source);
+    failing.zone = 1;
+    failing.replica.isDiskFull = true;
+    sites.network.runUntil(() -> !failing.warnings.isEmpty(), 10_000);
+
+    SimulatedPeer healthy = sites.cluster.joinPeer(source);
+    healthy.zone = 1;
+
+    sites.network.runUntil(() -> healthy.replica.hasManual, 8000);
+    sites.cluster.killPeer(healthy);
+    assertThat(sites.countBytes(() -> sites.network.runFor(300_000))).isLessThan(30_000_000);
+    failing.replica.isDiskFull = false;
+    sites.network.runUntil(() -> failing.replica.hasManual, 100_000);
+  }
+
+  @ParameterizedTest
   @EnumSource
   void editsFlowWithinThreeSecondsAfterAGatewayFails(Failure failure) {
     for (long seed = 1; seed <= 2; seed++) {
