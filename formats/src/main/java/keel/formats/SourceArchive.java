@@ -9,12 +9,14 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.zip.CRC32;
+import java.util.zip.CheckedInputStream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipException;
 import java.util.zip.ZipFile;
-import java.util.zip.ZipInputStream;
 import keel.formats.importer.ImportException;
 import keel.formats.importer.ImportOptions;
 import keel.formats.importer.ImportedManual;
@@ -50,28 +52,31 @@ final class SourceArchive {
     List<Path> files = new ArrayList<>();
     long remainingBytes = ImportOptions.MAX_EXPANDED_BYTES;
     byte[] buffer = new byte[1 << 16];
-    // Only ZipFile notices a truncated archive, and only ZipInputStream verifies the checksums.
-    try (ZipFile index = new ZipFile(archive.toFile());
-        ZipInputStream input = new ZipInputStream(Files.newInputStream(archive))) {
+    try (ZipFile index = new ZipFile(archive.toFile())) {
       if (index.size() > MAX_ENTRY_COUNT) {
         throw createSizeError(archive);
       }
-      for (ZipEntry entry = input.getNextEntry(); entry != null; entry = input.getNextEntry()) {
+      for (ZipEntry entry : Collections.list(index.entries())) {
         Path file = directory.resolve(entry.getName().replace('\\', '/')).normalize();
-        if (!file.startsWith(directory) || files.size() == MAX_ENTRY_COUNT) {
+        if (!file.startsWith(directory)) {
           throw new ZipException("the entry " + entry.getName() + " is outside the archive");
         }
         if (entry.getName().matches("(?s).*[/\\\\]|__MACOSX/.*")) {
           continue;
         }
         Files.createDirectories(Objects.requireNonNull(file.getParent()));
-        try (OutputStream output = Files.newOutputStream(file)) {
+        try (CheckedInputStream input =
+                new CheckedInputStream(index.getInputStream(entry), new CRC32());
+            OutputStream output = Files.newOutputStream(file)) {
           for (int count; (count = input.read(buffer)) >= 0; ) {
             remainingBytes -= count;
             if (remainingBytes < 0) {
               throw createSizeError(archive);
             }
             output.write(buffer, 0, count);
+          }
+          if (input.getChecksum().getValue() != entry.getCrc()) {
+            throw new ZipException(entry.getName() + " does not match its checksum");
           }
         }
         files.add(file);
