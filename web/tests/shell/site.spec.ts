@@ -145,6 +145,20 @@ test("search finds words and numbers as they are typed", async ({ startPeers, pa
   await expect(page.getByText("The casing is hot.")).toBeInViewport();
 });
 
+test("search finds superscript units and full-width text", async ({ startPeers, page }, info) => {
+  const marks = [{ from: 9, to: 10, type: "superscript", attributes: {} }];
+  const [peer] = await startPeers(MANUAL, 1);
+  const parent = await peer.findNodeId("Removal");
+  const node: NewNode = { type: "para", text: "Flow 12 m3/h, 部品 ＡＢＣ１２３", marks };
+  await peer.submitEdit("Ada", { op: "insert", parent, node });
+  await page.goto(`${await exportSite(peer, info.outputPath("site"))}index.html`);
+  for (const query of ["m³/h", "m3/h", "m^3/h", '"12 m3"', "ＡＢＣ１２３", "ａｂｃ"]) {
+    expect(await searchSite(page, query), query).toEqual(["1.1 Removal"]);
+  }
+  for (const query of ["m2/h", "ＡＢＣ１２４"])
+    expect(await searchSite(page, query), query).toEqual([]);
+});
+
 test("a result opens its row in a long table", async ({ startPeers, page }, info) => {
   const rows = Array.from({ length: 2000 }, (_, index) => [
     `PN-${index}`,

@@ -24,7 +24,7 @@ final class SearchTokens {
       Pattern.compile(
           "(?=(%1$s|[0-9]{1,12}(?:[-.,/][0-9]{1,12}){0,6}|%2$s{1,12}))(?:%1$s|[0-9]+|%2$s+)"
               .formatted(
-                  "[\\u0e00-\\u0eff\\u3040-\\ud7af]",
+                  "[\\u0e00-\\u0eff\\u2c00-\\u2dff\\u3040-\\ud7af\\uf900-\\ufdff\\ufe70-\\ufefc\\uff10-\\uff19\\uff41-\\uff5a\\uff66-\\uffdc]",
                   "[a-z\\u00df-\\u00f6\\u00f8-\\u0dff\\u0f00-\\u1fff]"));
 
   /** The replacement of each character that folding changes. */
@@ -50,7 +50,7 @@ final class SearchTokens {
 
   private static Map<Character, String> createFoldingTable() {
     Map<Character, String> table = new TreeMap<>();
-    for (char character = 0; character < 0x2300; character++) {
+    for (char character = 0; character < Character.MAX_VALUE; character++) {
       String folded = SearchText.foldTerm(String.valueOf(character));
       if (!folded.equals(String.valueOf(character))) {
         table.put(character, (folded.length() > 1 ? " " : "") + folded); // "1½" is "1 1/2".

@@ -34,14 +34,16 @@ class Query {
     this.patterns = terms.map((term) => Query.createPattern(term));
   }
 
-  /** Matches `term` from the start of a word or number on; "M16x1.5" matches "M16 x 1.5". */
+  /** Matches `term` from the start of a word or number on; "M16x1.5" matches "M16 x 1.5", and "m3/h" matches "m^(3)/h". */
   static createPattern(term) {
     const source = term
       .replace(/[\\^$.*+?()[\]{}|]/g, "\\$&")
       .replace(/(\d)(?=\p{L})|(\p{L})(?=\d)/gu, "$& ")
-      .replace(/(?<=\d) +(?=\p{L})|(?<=\p{L}) +(?=\d)/gu, " *")
-      .replace(/ +(?!\*)/g, " +")
-      .replace(/\\\^(?!\\\()/g, "\\^\\(?");
+      .replace(/\\\^(?!\\\()/g, "\\^\\(?")
+      .replace(/\d(?=[^\d])/g, "$&\\)?")
+      .replace(/(?<=\d\\\)\?) +(?=\p{L})/gu, " *")
+      .replace(/(?<=\p{L}) +(?=\d)/gu, " *(?:[_^]\\(?)?")
+      .replace(/ +(?!\*)/g, " +");
     const boundary = /^\d/.test(term) ? "(?<!\\d)" : /^[a-z]/.test(term) ? "(?<![a-z])" : "";
     return new RegExp(boundary + source);
   }
