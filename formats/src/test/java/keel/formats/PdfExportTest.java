@@ -20,6 +20,7 @@ import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
@@ -209,6 +210,80 @@ class PdfExportTest {
     }
     assertThat(sheets.joinTexts()).contains("Upper", "Lower");
     assertThat(sheets.joinTexts().split("Nested", -1)).hasSize(41);
+  }
+
+  @Test
+  void noValueReachesIntoTheNextCell() throws IOException {
+    List<String> words =
+        List.of("Min", ".002", ".004", "/", ",5", "(", ")", ":", "!", "\"", "扭矩。", "「トルク」");
+    Random random = new Random(1);
+    String table =
+        "<informaltable><tgroup cols='5'><tbody><row><entry>%s</entry><entry>§ %s</entry>"
+            + "<entry>%2$s</entry>".repeat(3)
+            + "</row></tbody></tgroup></informaltable>";
+    Sheets sheets =
+        exportSheets(
+            importBook(
+                repeatMarkup(
+                    30,
+                    index ->
+                        "<chapter><title>A</title>"
+                            + table.formatted(
+                                "<emphasis>"
+                                    + repeatMarkup(
+                                        2 + index,
+                                        _ -> words.get(random.nextInt(words.size())) + " ")
+                                    + "¶</emphasis>",
+                                "many more words ".repeat(12))
+                            + "</chapter>")));
+
+    List<TextPosition> cell = new ArrayList<>();
+    int tableCount = 0;
+    for (TextPosition glyph : sheets.glyphs) {
+      if (glyph.getFont().getName().contains("Oblique")) {
+        cell.add(glyph);
+      } else if (glyph.getUnicode().equals("§")) {
+        assertThat(cell).isNotEmpty().allMatch(other -> other.getEndX() < glyph.getX());
+        cell.clear();
+        tableCount++;
+      }
+    }
+    assertThat(tableCount).isEqualTo(30);
+  }
+
+  @Test
+  void raisesAnAccentAboveATallLetter() throws IOException {
+    Sheets sheets =
+        exportSheets(importBook("<chapter><title>A</title><para>Q\u0307 q</para></chapter>"));
+    Sheets plain = exportSheets(importBook("<chapter><title>A</title><para>Q q</para></chapter>"));
+
+    TextPosition letter = plain.findGlyph("Q");
+    BufferedImage image = new PDFRenderer(sheets.document).renderImage(sheets.findSheet(" q"), 8);
+    int baseline = (int) (8 * sheets.findGlyph("q").getY());
+    int capitalHeight = (int) (8 * 0.78 * letter.getFontSizeInPt());
+    assertThat(
+            image.getRGB(
+                (int) (8 * letter.getX()), baseline - capitalHeight - 12, 50, 12, null, 0, 50))
+        .contains(0xFF000000);
+  }
+
+  @Test
+  void printsASourceAndAPictureBeyondTheParsersDefaultLimits() throws IOException {
+    Sheets sheets =
+        exportSheets(
+            importBook(
+                "<chapter><title>A</title>"
+                    + ("<para>" + "&lt;&amp;&gt; ".repeat(350) + "</para>").repeat(100)
+                    + formatSvg(
+                        "<!DOCTYPE svg [<!ENTITY fill 'fill:red'>]>",
+                        "<rect style='&fill;' width='1' height='1'/>".repeat(3000)
+                            + "<text y='20'>Valve</text>")
+                    + "<section><title>B</title>".repeat(110)
+                    + "<para>Innermost</para>"
+                    + "</section>".repeat(110)
+                    + "</chapter>"));
+
+    assertThat(sheets.joinTexts()).contains("Valve", "Innermost").doesNotContain("NOT PRINTED");
   }
 
   @Test

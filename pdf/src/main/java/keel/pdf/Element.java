@@ -28,6 +28,8 @@ record Element(String tag, Map<String, String> attributes, List<Element> childre
     XMLInputFactory factory = XMLInputFactory.newDefaultFactory();
     factory.setProperty(XMLInputFactory.IS_COALESCING, true);
     factory.setProperty(XMLInputFactory.SUPPORT_DTD, false);
+    // Each "&lt;" counts as an entity, and without a DTD none can grow.
+    factory.setProperty("jdk.xml.totalEntitySizeLimit", 0);
     Map<Map<String, String>, Map<String, String>> sharedAttributes = new HashMap<>();
     Deque<Element> ancestors = new ArrayDeque<>();
     ancestors.push(new Element("document", Map.of(), new ArrayList<>(), ""));

@@ -14,6 +14,14 @@ final class Paragraph {
 
   private static final double SCRIPT_SCALE = 0.72;
   private static final double MAX_PICTURE_HEIGHT = 400;
+
+  /** The fonts draw a combining accent for these letters. Above any other, it must be raised. */
+  private static final String SHORT_LETTERS =
+      "acegmnopqrsuvwxyzıαγεηικμνοπρστυχωавгежзиклмнопрстухцчшщыэюя";
+
+  /** In em. */
+  private static final double ACCENT_HEIGHT = 0.2;
+
   private static final char ZERO_WIDTH_SPACE = '\u200B';
   private static final Set<String> LINK_SCHEMES = Set.of("http", "https", "mailto");
 
@@ -47,6 +55,12 @@ final class Paragraph {
       return new Format(face, scale, shift, ALERT_COLOR, decoration, link);
     }
 
+    Format raiseAccent(double rise) {
+      return rise == 0
+          ? this
+          : new Format(face, scale, shift + rise * scale, color, decoration, link);
+    }
+
     private Format shiftBaseline(double rise) {
       return new Format(face, scale * SCRIPT_SCALE, shift + rise * scale, color, decoration, link);
     }
@@ -60,6 +74,7 @@ final class Paragraph {
   private final Face face;
   private final Pictures pictures;
   private final List<Run> runs = new ArrayList<>();
+  private double nextAccentRise;
 
   Paragraph(List<Element> content, Face face, Pictures pictures) {
     this.face = face;
@@ -74,7 +89,7 @@ final class Paragraph {
 
   Extent measureExtent() {
     double maxWordWidth = 0;
-    double wordWidth = 0;
+    WordWidth wordWidth = new WordWidth();
     double lineWidth = 0;
     for (Run run : runs) {
       if (run.picture != null) {
@@ -84,8 +99,7 @@ final class Paragraph {
       }
       for (int codePoint : run.text.codePoints().toArray()) {
         double width = measureCharacter(run, codePoint);
-        wordWidth = (allowsBreak(codePoint) ? 0 : wordWidth) + (codePoint > ' ' ? width : 0);
-        maxWordWidth = Math.max(maxWordWidth, wordWidth);
+        maxWordWidth = Math.max(maxWordWidth, wordWidth.addCharacter(codePoint, width));
         lineWidth += width;
       }
     }
@@ -95,7 +109,7 @@ final class Paragraph {
   /** Writes the inline content for lines of {@code width}. Links lead only to {@code anchors}. */
   void writeContent(FoOutput output, double width, double fontSize, Set<String> anchors)
       throws SAXException {
-    double wordWidth = 0;
+    WordWidth wordWidth = new WordWidth();
     for (Run run : runs) {
       Format format = run.format;
       int depth = startLink(output, format.link, anchors) ? 1 : 0;
@@ -121,10 +135,12 @@ final class Paragraph {
       StringBuilder text = new StringBuilder();
       for (int codePoint : run.text.codePoints().toArray()) {
         double advance = fontSize * measureCharacter(run, codePoint);
-        wordWidth = (allowsBreak(codePoint) ? 0 : wordWidth) + (codePoint > ' ' ? advance : 0);
-        if (wordWidth > width) { // Only a word that is longer than the line wraps inside.
+        // Only a word that is longer than the line wraps inside.
+        if (wordWidth.addCharacter(codePoint, advance) > width) {
           text.append(ZERO_WIDTH_SPACE);
-          wordWidth = advance;
+          wordWidth.restartWord(advance);
+        } else if (wordWidth.needsExplicitBreak()) {
+          text.append(ZERO_WIDTH_SPACE);
         }
         text.appendCodePoint(codePoint);
       }
@@ -170,13 +186,6 @@ final class Paragraph {
     return true;
   }
 
-  /** Ideographs and kana wrap anywhere. */
-  private static boolean allowsBreak(int codePoint) {
-    return codePoint <= ' '
-        || Character.isIdeographic(codePoint)
-        || (codePoint >= 0x3041 && codePoint <= 0x30FA);
-  }
-
   private static double measureCharacter(Run run, int codePoint) {
     return run.format.scale * Math.max(0, run.format.face.measureCharacter(codePoint));
   }
@@ -201,14 +210,26 @@ final class Paragraph {
     for (int codePoint : text.replace("\t", "    ").codePoints().toArray()) {
       Face fallback = codePoint == '\n' ? format.face : format.face.findFaceWith(codePoint);
       if (fallback != null) {
-        getRun(fallback == format.face ? format : format.withFace(fallback))
-            .appendCodePoint(codePoint);
+        Format shown = fallback == format.face ? format : format.withFace(fallback);
+        if (isAccentAbove(codePoint)) {
+          shown = shown.raiseAccent(nextAccentRise);
+          nextAccentRise += ACCENT_HEIGHT;
+        } else if (Character.getType(codePoint) != Character.NON_SPACING_MARK) {
+          nextAccentRise = SHORT_LETTERS.indexOf(codePoint) >= 0 ? 0 : ACCENT_HEIGHT;
+        }
+        getRun(shown).appendCodePoint(codePoint);
       } else if (Face.isMissing(codePoint)) {
         addText(Face.formatMissingCharacter(codePoint), format.toAlert());
       } else if (Character.isWhitespace(codePoint)) {
         getRun(format).append(' ');
       }
     }
+  }
+
+  private static boolean isAccentAbove(int codePoint) {
+    return (codePoint >= 0x300 && codePoint <= 0x314)
+        || (codePoint >= 0x33D && codePoint <= 0x344)
+        || "\u20D0\u20D1\u20D6\u20D7\u20DB\u20DC".indexOf(codePoint) >= 0;
   }
 
   private StringBuilder getRun(Format format) {

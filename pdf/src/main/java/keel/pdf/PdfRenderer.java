@@ -5,8 +5,10 @@ import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
 import java.util.logging.LogManager;
 import javax.xml.stream.XMLStreamException;
 import org.apache.commons.io.FileUtils;
@@ -22,6 +24,25 @@ public final class PdfRenderer {
 
   private static final Duration CLEANUP_TIMEOUT = Duration.ofSeconds(2);
 
+  /**
+   * For every parser of this process, Batik's too; 0 is no limit. The JDK's defaults refuse
+   * ordinary manuals and drawings, and these still end the expansion of nested entities.
+   */
+  private static final Map<String, Integer> XML_LIMITS =
+      Map.of(
+          "maxElementDepth",
+          0,
+          "elementAttributeLimit",
+          0,
+          "maxGeneralEntitySizeLimit",
+          0,
+          "totalEntitySizeLimit",
+          50_000_000,
+          "entityExpansionLimit",
+          1_000_000,
+          "entityReplacementLimit",
+          3_000_000);
+
   private PdfRenderer() {}
 
   public static void main(String[] arguments) {
@@ -30,6 +51,7 @@ public final class PdfRenderer {
     System.setOut(System.err);
     LogManager.getLogManager().reset();
     Formatter.disableExternalResources();
+    XML_LIMITS.forEach((name, limit) -> System.setProperty("jdk.xml." + name, limit.toString()));
     Thread parentWatcher = Thread.ofPlatform().daemon().start(() -> exitWithParent(directory));
     Thread.ofPlatform()
         .stackSize(STACK_BYTES)
@@ -52,6 +74,7 @@ public final class PdfRenderer {
 
   private static void renderDocument(Path directory, OutputStream stream)
       throws IOException, SAXException, XMLStreamException {
+    disableSystemFonts(directory);
     Element body = Element.readFile(directory.resolve("source.xml"));
     Outline outline = new Outline(body);
     Formatter formatter = new Formatter(directory, outline.hasComplexScript());
@@ -59,6 +82,16 @@ public final class PdfRenderer {
         formatter.startDocument(stream, body.getAttribute("title"), PdfRenderer::exitWithError);
     new VolumeWriter(body, outline, new Pictures(directory, formatter), output).writeVolume();
     stream.flush();
+  }
+
+  /** Batik starts AWT's font manager, which on Linux fails without fontconfig unless configured. */
+  private static void disableSystemFonts(Path directory) throws IOException {
+    if (System.getProperty("os.name").equals("Linux")) {
+      Path file =
+          Files.writeString(
+              directory.resolve("fontconfig.properties"), "version=1\nsequence.allfonts=default\n");
+      System.setProperty("sun.awt.fontconfig", file.toString());
+    }
   }
 
   /** A write also fails when the parent dies, possibly before {@code parentWatcher} notices. */
