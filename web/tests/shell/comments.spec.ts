@@ -25,3 +25,28 @@ test("a proposal is answered and applied on another peer", async ({ startPeers, 
   await ada.getByLabel("Show resolved comments").check();
   await expect(ada.getByRole("article")).toContainText("Resolved by Ben");
 });
+
+test("an unsent reply outlasts a colleague's resolution and a closed panel", async ({
+  startPeers,
+  openEditor,
+}) => {
+  const [first, second] = await startPeers(SMALL_MANUAL);
+  const node = await first.findNodeId("Torque to 50 Nm.");
+  const [ada, ben] = [await openEditor(first, "Ada", node), await openEditor(second, "Ben", node)];
+  await commentOnWord(ada, "50", "Too low", "55");
+  const button = ben.getByRole("button", { name: "Comments" });
+  await button.click();
+  const reply = ben.getByRole("textbox", { name: "Reply" });
+  await reply.fill("It shears at");
+
+  await ada.getByRole("button", { name: "Resolve" }).click();
+
+  await expect(ben.getByRole("article")).toContainText("Your reply is not sent yet");
+  await expect(reply).toBeFocused();
+  await button.click();
+  await expect(reply).toBeHidden();
+  await button.click();
+  await expect(reply).toHaveValue("It shears at");
+  await reply.press("Enter");
+  await expect(ada.getByRole("article")).toContainText("It shears at");
+});

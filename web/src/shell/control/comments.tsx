@@ -1,3 +1,4 @@
+import { signal } from "@preact/signals";
 import { useState } from "preact/hooks";
 import { createRandomKey } from "../../api/client";
 import type { CommentThread, Listing, Message } from "../../api/control-types";
@@ -85,7 +86,7 @@ async function openCommentDialog(workspace: Workspace): Promise<void> {
         onSubmit={async (getField) => {
           await postEdit(workspace, `/nodes/${node.id}/comments`, {
             text: getField("text"),
-            ...(quote && { quote, from }),
+            ...(quote && { quote, from, revision: node.revision }),
             ...(getField("isProposed") && { replacement: getField("replacement") }),
           });
           onDone();
@@ -108,8 +109,28 @@ export function MessageView({ message }: { message: Message }) {
   );
 }
 
+interface ReplyDraft {
+  author: string;
+  thread: CommentThread;
+  text: string;
+}
+
+/** The unsent replies of this tab. They outlive their forms, which a remote edit can remove. */
+const replyDrafts = signal<readonly ReplyDraft[]>([]);
+
+function listOwnDrafts(workspace: Workspace): ReplyDraft[] {
+  return replyDrafts.value.filter(({ author }) => author === workspace.account.name.value);
+}
+
 function ReplyForm({ workspace, thread }: { workspace: Workspace; thread: CommentThread }) {
-  const [text, setText] = useState("");
+  const author = workspace.account.name.value;
+  const text = listOwnDrafts(workspace).find((each) => each.thread.id === thread.id)?.text ?? "";
+  function setText(text: string) {
+    const others = replyDrafts.value.filter(
+      (each) => each.author !== author || each.thread.id !== thread.id,
+    );
+    replyDrafts.value = text ? [...others, { author, thread, text }] : others;
+  }
   const [isBusy, setBusy] = useState(false);
   function handleSubmit(event: Event) {
     event.preventDefault();
@@ -138,7 +159,9 @@ function ReplyForm({ workspace, thread }: { workspace: Workspace; thread: Commen
   );
 }
 
-function ThreadCard({ workspace, thread }: { workspace: Workspace; thread: CommentThread }) {
+/** Without `isListed`, `thread` is as it was when its unsent reply was typed. */
+function ThreadCard(props: { workspace: Workspace; thread: CommentThread; isListed: boolean }) {
+  const { workspace, thread, isListed } = props;
   const { location, quote, from, to, replacement, resolution } = thread;
   const seen = thread.messages.map(({ id }) => id);
   const applyProposal = async () => {
@@ -171,10 +194,13 @@ function ThreadCard({ workspace, thread }: { workspace: Workspace; thread: Comme
       {!resolution && thread.isApplicable === false && (
         <p class="detail">The paragraph has changed since this proposal.</p>
       )}
+      {!isListed && (
+        <p class="detail">This thread is no longer in this list. Your reply is not sent yet.</p>
+      )}
       {workspace.account.canComment.value && (
         <>
           <ReplyForm workspace={workspace} thread={thread} />
-          {!resolution && (
+          {!resolution && isListed && (
             <div class="card-actions">
               {thread.isApplicable && workspace.account.canEdit.value && (
                 <ActionButton workspace={workspace} action={applyProposal} isPrimary>
@@ -218,6 +244,10 @@ export function CommentList({ workspace }: { workspace: Workspace }) {
     [JSON.stringify(query)],
   );
   const canComment = workspace.account.canComment.value;
+  const listed = result.value?.items ?? [];
+  const unlisted = listOwnDrafts(workspace)
+    .map(({ thread }) => thread)
+    .filter((thread) => !listed.some(({ id }) => id === thread.id));
   return (
     <>
       <div class="card-actions">
@@ -256,8 +286,13 @@ export function CommentList({ workspace }: { workspace: Workspace }) {
           Select some text, or click a paragraph, to comment on it.
         </EmptyState>
       )}
-      {result.value?.items.map((thread) => (
-        <ThreadCard key={thread.id} workspace={workspace} thread={thread} />
+      {[...listed, ...unlisted].map((thread) => (
+        <ThreadCard
+          key={thread.id}
+          workspace={workspace}
+          thread={thread}
+          isListed={listed.includes(thread)}
+        />
       ))}
       <Pager cursors={cursors} next={result.value?.next} onChange={setCursors} />
     </>

@@ -98,10 +98,11 @@ export const authorContext = signal<{ devices: { id: string; name: string }[] } 
 export function formatAuthor(author: string | null | undefined): string {
   if (!author) return "Someone";
   if (!authorContext.value || author.endsWith("(unverified)")) return author;
-  const [, name, device] = /^(.*) \(verified on (\w+)\)$/.exec(author) ?? [];
+  const [, name, device, suffix = ""] =
+    /^(.*) \(verified on (\w+)\)( \(key since cancelled\))?$/.exec(author) ?? [];
   if (!device) return `${author} (unverified)`;
   const deviceName = authorContext.value.devices.find(({ id }) => id.startsWith(device))?.name;
-  return `${name} (verified on ${deviceName || device})`;
+  return `${name} (verified on ${deviceName || device})${suffix}`;
 }
 
 export function formatNames(names: readonly string[]): string {

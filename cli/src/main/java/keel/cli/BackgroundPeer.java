@@ -106,7 +106,9 @@ final class BackgroundPeer {
     return true;
   }
 
-  /** Returns null unless the holder is a peer here; the id from a container names another process. */
+  /**
+   * Returns null unless the holder is a peer here; the id from a container names another process.
+   */
   private @Nullable ProcessHandle findProcess(LockHolder holder) throws IOException {
     // The lock of release 0.4.0 has no process id.
     VerifiedPeer peer = holder.isPeer() ? null : VerifiedPeer.findPeer(directory);

@@ -330,4 +330,24 @@ class ApprovalsApiTest extends ApprovalFixture {
     assertThat(getReview(peer, section).at("/approval/isSelfApproval").asBoolean(true)).isFalse();
     postDecision(peer, approver, "root", "approved").assertError(409, "unchanged", "already");
   }
+
+  @Test
+  void approvalUnderACodeThatAPublisherReissuedNamesThatPublisher() throws Exception {
+    String publisher = enrolPerson(peer, addPerson("Cy", "publisher"));
+    JsonNode firstCode =
+        postAs(peer, publisher, "/people", "{'name':'Di','roles':['approver']," + SIGNED + "}")
+            .getJson();
+    postDecision(peer, enrolPerson(peer, firstCode), section, "approved").getJson();
+    assertThat(getReview(peer, section).get("statusText").asText())
+        .matches("Approved by Di on [0-9-]+");
+
+    for (JsonNode person : List.of(firstCode, approverCode)) {
+      String path = "/people/" + person.get("person").asText() + "/codes";
+      String token = enrolPerson(peer, postAs(peer, publisher, path, "{" + SIGNED + "}").getJson());
+      setTorque(person.equals(firstCode) ? 60 : 70);
+      postDecision(peer, token, section, "approved").getJson();
+      assertThat(getReview(peer, section).get("statusText").asText())
+          .endsWith(" (code reissued by Cy)");
+    }
+  }
 }

@@ -70,10 +70,14 @@ public sealed interface Desktop permits LinuxDesktop, MacDesktop, WindowsDesktop
   /** Returns what {@link #writeEntries} creates, each directory after its content. */
   List<Path> listPaths(Path dataDirectory);
 
-  /** Returns the byte sequences by which the entries pass {@code dataDirectory} to {@code --data}. */
+  /**
+   * Returns the byte sequences by which the entries pass {@code dataDirectory} to {@code --data}.
+   */
   List<byte[]> encodeDataOption(Path dataDirectory);
 
-  /** Returns whether the entries under the name of {@code dataDirectory} start another directory. */
+  /**
+   * Returns whether the entries under the name of {@code dataDirectory} start another directory.
+   */
   default boolean startsOtherDirectory(Path dataDirectory) throws IOException {
     List<byte[]> options = new ArrayList<>(encodeDataOption(dataDirectory));
     if (Files.exists(dataDirectory)) {

@@ -57,8 +57,8 @@ record LinuxDesktop(Path configDirectory, Path dataHome) implements Desktop {
 
   private static String quoteWords(List<String> words) {
     return words.stream()
-            .map(word -> '"' + word.replaceAll("[\"`$\\\\]", "\\\\$0").replace("%", "%%") + '"')
-            .collect(Collectors.joining(" "));
+        .map(word -> '"' + word.replaceAll("[\"`$\\\\]", "\\\\$0").replace("%", "%%") + '"')
+        .collect(Collectors.joining(" "));
   }
 
   private static String escapeValue(String value) {

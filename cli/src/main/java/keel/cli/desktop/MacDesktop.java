@@ -52,8 +52,7 @@ record MacDesktop(Path home) implements Desktop {
         %s &
         wait $!
         """
-            .formatted(
-quoteWords(target.createCommand("open"))));
+            .formatted(quoteWords(target.createCommand("open"))));
     Files.setPosixFilePermissions(script, PosixFilePermissions.fromString("rwxr-xr-x"));
   }
 

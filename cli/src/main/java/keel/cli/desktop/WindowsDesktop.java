@@ -48,10 +48,8 @@ record WindowsDesktop(Path applicationData) implements Desktop {
 
   private static String quoteWords(List<String> words) {
     return words.stream()
-            // A backslash before the closing quote would escape it.
-            .map(
-                word ->
-                    word.matches("[a-z-]+") ? word : '"' + word.replaceAll("\\\\+$", "$0$0") + '"')
-            .collect(Collectors.joining(" "));
+        // A backslash before the closing quote would escape it.
+        .map(word -> word.matches("[a-z-]+") ? word : '"' + word.replaceAll("\\\\+$", "$0$0") + '"')
+        .collect(Collectors.joining(" "));
   }
 }

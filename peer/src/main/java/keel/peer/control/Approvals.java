@@ -161,12 +161,14 @@ public final class Approvals {
   }
 
   private String formatSignature(Decision decision) {
+    String reissuer = people.findCodeReissuerName(decision.statement());
     return "by "
         + people.getIssuerName(decision.statement())
         + " on "
         + LocalDate.ofInstant(
             Instant.ofEpochMilli(decision.statement().timeMillis()), ZoneOffset.UTC)
-        + (decision.leaf().isSelfApproval() ? " (self-approval)" : "");
+        + (decision.leaf().isSelfApproval() ? " (self-approval)" : "")
+        + (reissuer == null ? "" : " (code reissued by " + reissuer + ")");
   }
 
   /** Returns whether {@code decision} is valid, and its section is within its signer's scope. */

@@ -28,8 +28,11 @@ public sealed interface Claim {
       implements Claim {
     /** {@code path} has a section and its ancestors. */
     boolean mayApprove(Collection<Id> path) {
-      return roles.contains(Role.APPROVER)
-          && (scope.isEmpty() || !Collections.disjoint(path, scope));
+      return roles.contains(Role.APPROVER) && coversPath(path);
+    }
+
+    boolean coversPath(Collection<Id> path) {
+      return scope.isEmpty() || !Collections.disjoint(path, scope);
     }
   }
 

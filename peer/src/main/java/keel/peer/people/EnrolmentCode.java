@@ -5,6 +5,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import keel.core.ByteReader;
@@ -63,10 +64,14 @@ public record EnrolmentCode(SigningKey key, List<String> statements) {
   }
 
   /**
-   * Creates a key for {@code deviceId}, and cancels the person's earlier keys for it. A grant in
-   * {@code held} outranks an older one in the code.
+   * Creates a key for {@code deviceId}, and cancels the person's keys among {@code localIds}. A
+   * grant in {@code held} outranks an older one in the code.
+   *
+   * @param localIds the credentials of this directory; a copy of it has the same device id and
+   *     other keys
    */
-  public Enrolment enrolKey(People held, String deviceId) throws AccessException {
+  public Enrolment enrolKey(People held, String deviceId, Set<UUID> localIds)
+      throws AccessException {
     People people = held.withStatements(statements);
     List<Statement> carried =
         statements.stream().map(Statement::decode).filter(Objects::nonNull).toList();
@@ -96,7 +101,7 @@ public record EnrolmentCode(SigningKey key, List<String> statements) {
     List<Statement> recorded = new ArrayList<>(carried);
     recorded.add(credential);
     for (Statement each : people.listCredentials(person.id())) {
-      if (each.getCredential().deviceId().equals(deviceId) && people.isActive(each)) {
+      if (localIds.contains(each.id()) && people.isActive(each)) {
         recorded.add(
             Statement.signClaim(
                 key,

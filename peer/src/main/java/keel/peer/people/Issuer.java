@@ -2,11 +2,13 @@ package keel.peer.people;
 
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.EnumSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import keel.core.Id;
 import keel.core.InvalidOperationException;
@@ -67,7 +69,14 @@ public final class Issuer {
     byte[] idBytes = new byte[PERSON_ID_BYTES];
     new SecureRandom().nextBytes(idBytes);
     Person person =
-        new Person(HexFormat.of().formatHex(idBytes), "", Set.of(), Set.of(), List.of(), List.of());
+        new Person(
+            HexFormat.of().formatHex(idBytes),
+            "",
+            Set.of(),
+            Set.of(),
+            List.of(),
+            List.of(),
+            List.of());
     signGrant(person, name, roles, scope);
     return person.id();
   }
@@ -76,13 +85,18 @@ public final class Issuer {
    * Replaces the grants of a person. A null {@code name}, {@code roles} or {@code scope} stays as
    * it is.
    *
+   * @param pathFinder returns a node and its ancestors
    * @return the new code after a promotion to publisher, which cancels all earlier codes and keys
    *     because another publisher may have them; otherwise null
    */
   public @Nullable EnrolmentCode replaceGrant(
-      String personId, @Nullable String name, @Nullable Set<Role> roles, @Nullable Set<Id> scope)
+      String personId,
+      @Nullable String name,
+      @Nullable Set<Role> roles,
+      @Nullable Set<Id> scope,
+      Function<Id, Collection<Id>> pathFinder)
       throws AccessException {
-    Person person = getPerson(personId);
+    Person person = getPerson(personId).resolveScope(pathFinder);
     signGrant(
         person,
         name,
@@ -171,7 +185,7 @@ public final class Issuer {
             person.id(),
             name == null ? person.name() : checkName(person, name),
             granted,
-            roles.contains(Role.APPROVER) ? scope : Set.of(),
+            scope,
             collectIds(person.listAllGrants()),
             retainedIds));
   }

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
@@ -35,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * that cancel each other are both cancelled.
  */
 public final class People {
-  private static final Comparator<Statement> CHRONOLOGICAL_ORDER =
+  static final Comparator<Statement> CHRONOLOGICAL_ORDER =
       Comparator.comparingLong(Statement::timeMillis).thenComparing(Statement::id);
 
   /**
@@ -54,6 +55,8 @@ public final class People {
   private final Map<String, List<Statement>> grantsByPerson = new HashMap<>();
   private final Map<String, List<Statement>> credentialsByPerson = new HashMap<>();
   private final Map<UUID, List<Statement>> cancellationsByCredential = new HashMap<>();
+
+  private final GrantHistory grantHistory = new GrantHistory(statementsById);
 
   /** Shared with the results of {@link #withStatements}. */
   private final Map<UUID, Boolean> signatureResults;
@@ -146,29 +149,34 @@ public final class People {
     if (authentic.isEmpty()) {
       return null;
     }
-    List<Statement> current = removeReplaced(authentic.stream().filter(this::isValid).toList());
+    List<Statement> current =
+        grantHistory.removeReplaced(authentic.stream().filter(this::isValid).toList());
     List<Statement> disputed =
-        removeReplaced(authentic).stream().filter(each -> !isValid(each)).toList();
-    Set<Role> roles = intersectRoles(current);
-    disputed.forEach(each -> roles.retainAll(each.getGrant().roles()));
+        grantHistory.removeReplaced(authentic).stream().filter(each -> !isValid(each)).toList();
+    List<Statement> limiting =
+        grantHistory.removeOutdatedRenames(
+            Stream.concat(current.stream(), disputed.stream()).toList(), current);
+    Set<Role> roles = intersectRoles(current.isEmpty() ? current : limiting);
     // A publisher's concurrent grant must not remove another publisher.
-    if (intersectRoles(listAdministratorGrants(personId)).contains(Role.PUBLISHER)
+    if (isPublisher(listAdministratorGrants(personId))
         && disputed.stream()
+            .filter(limiting::contains)
             .allMatch(each -> !isByAdministrator(each) || appointsPublisher(each.getGrant()))) {
       roles.addAll(List.of(Role.READER, Role.PUBLISHER));
     }
-    String name = (current.isEmpty() ? authentic : current).getLast().getGrant().name();
-    List<Set<Id>> scopes =
-        Stream.concat(current.stream(), disputed.stream())
-            .map(each -> each.getGrant().scope())
-            .filter(each -> !each.isEmpty())
-            .toList();
-    Set<Id> scope = new TreeSet<>(scopes.isEmpty() ? Set.of() : scopes.getFirst());
-    scopes.forEach(scope::retainAll);
-    if (scope.isEmpty() && !scopes.isEmpty()) {
-      roles.remove(Role.APPROVER);
-    }
-    return new Person(personId, name, roles, scope, current, disputed);
+    String name =
+        current.isEmpty()
+            ? authentic.getLast().getGrant().name()
+            : grantHistory.resolveName(current);
+    Set<Id> scope = new TreeSet<>();
+    limiting.forEach(each -> scope.addAll(each.getGrant().scope()));
+    return new Person(personId, name, roles, scope, current, disputed, limiting);
+  }
+
+  private boolean isPublisher(List<Statement> administratorGrants) {
+    return intersectRoles(
+            grantHistory.removeOutdatedRenames(administratorGrants, administratorGrants))
+        .contains(Role.PUBLISHER);
   }
 
   /**
@@ -179,8 +187,20 @@ public final class People {
     Attribution attribution = Attribution.parse(encodedAuthor);
     Statement key =
         attribution.keyId() == null ? null : statementsByShortId.get(attribution.keyId());
-    return attribution.formatLabel(
-        /* isKeyValid= */ key != null && isValid(key), /* hasPeople= */ hasGrants());
+    boolean isKeyValid = key != null && isValid(key);
+    // An edit has no position among the statements, so it may be from after the cancellation.
+    return attribution.formatLabel(isKeyValid, /* hasPeople= */ hasGrants())
+        + (key != null && isKeyValid && isCancelledByKey(key) ? " (key since cancelled)" : "");
+  }
+
+  /** An enrolment cancels a key on its own computer, which refuses that key's edits at once. */
+  private boolean isCancelledByKey(Statement key) {
+    return listCancellations(key)
+        .filter(each -> isEffective(each, VALIDITY_DEPTH))
+        .map(each -> statementsById.get(each.signerId()))
+        .anyMatch(
+            signer ->
+                signer == null || signer.getCredential().kind() != Claim.Credential.Kind.CODE);
   }
 
   /** Returns whether {@code query} is the name or the label of {@code encodedAuthor}. */
@@ -285,13 +305,39 @@ public final class People {
    */
   public String getIssuerName(Statement statement) {
     Person issuer = findIssuer(statement);
-    return issuer == null
-        ? ""
-        : listGrants(issuer.id())
-            .filter(each -> statement.grantIds().contains(each.id()))
-            .max(CHRONOLOGICAL_ORDER)
-            .map(each -> each.getGrant().name())
-            .orElse(issuer.name());
+    if (issuer == null) {
+      return "";
+    }
+    return statement.grantIds().isEmpty()
+        ? issuer.name()
+        : grantHistory.resolveName(grantHistory.listGrants(statement.grantIds()));
+  }
+
+  /**
+   * Returns who replaced the code from which the key of the authentic {@code statement} derives,
+   * and so could have enrolled it. Null for a first code, and for one from its own person or an
+   * administrator.
+   */
+  public @Nullable String findCodeReissuerName(Statement statement) {
+    Statement key = Objects.requireNonNull(statementsById.get(statement.signerId()));
+    String personId = key.getCredential().personId();
+    Statement code =
+        listSignerChain(key).stream()
+            .takeWhile(each -> each.getCredential().personId().equals(personId))
+            .toList()
+            .getLast();
+    // The first code has the signer of the first grant, and is the oldest of that signer.
+    boolean isFirst =
+        listGrants(personId)
+                .anyMatch(
+                    each ->
+                        each.getGrant().replacedIds().isEmpty()
+                            && each.signerId().equals(code.signerId()))
+            && listCredentials(personId).stream()
+                .filter(each -> each.signerId().equals(code.signerId()))
+                .findFirst()
+                .equals(Optional.of(code));
+    return isFirst || isByAdministrator(code) ? null : getIssuerName(code);
   }
 
   /** Returns the present and former names of a person. */
@@ -323,16 +369,32 @@ public final class People {
    * that does not retain it.
    */
   private Stream<Claim.Grant> listLimitingGrants(Statement statement, int depth) {
-    List<Statement> earlier = listWithReplaced(statement.grantIds().stream());
     Statement signer = Objects.requireNonNull(statementsById.get(statement.signerId()));
-    return listGrants(signer.getCredential().personId())
-        .filter(
-            each ->
-                statement.grantIds().contains(each.id())
-                    || (!earlier.contains(each)
-                        && !each.getGrant().retainedIds().contains(statement.id())
-                        && isEffective(each, depth)))
+    Set<Statement> earlier =
+        grantHistory.listWithReplaced(grantHistory.listGrants(statement.grantIds()));
+    return Stream.concat(
+            listNamedRoleGrants(statement).stream(),
+            listGrants(signer.getCredential().personId())
+                .filter(each -> isUnseen(each, statement, earlier, depth)))
         .map(Statement::getGrant);
+  }
+
+  /** Returns those of the grants that {@code statement} names that decide its signer's roles. */
+  private List<Statement> listNamedRoleGrants(Statement statement) {
+    List<Statement> named = grantHistory.listGrants(statement.grantIds());
+    return grantHistory.removeOutdatedRenames(named, named);
+  }
+
+  /**
+   * Returns whether {@code grant} is an effective change of roles that does not retain {@code
+   * statement} and is not among the {@code earlier} grants, which its signer held.
+   */
+  private boolean isUnseen(
+      Statement grant, Statement statement, Set<Statement> earlier, int depth) {
+    return !earlier.contains(grant)
+        && !grant.getGrant().retainedIds().contains(statement.id())
+        && isEffective(grant, depth)
+        && !grantHistory.isRenameOf(grant, earlier);
   }
 
   /** {@code statement} need not be in this set. */
@@ -358,7 +420,7 @@ public final class People {
 
   /** Returns the grants that decide whether a person is a publisher. */
   List<Statement> listAdministratorGrants(String personId) {
-    return removeReplaced(
+    return grantHistory.removeReplaced(
         listGrants(personId).filter(this::isByAdministrator).filter(this::isValid).toList());
   }
 
@@ -409,10 +471,10 @@ public final class People {
                   && key.personId().equals(personId));
       case KEY ->
           !statement.grantIds().isEmpty()
+              && areGrants(statement.grantIds(), personId, _ -> true)
               && (statement.claim() instanceof Claim.Decisions
-                  ? areGrants(
-                      statement.grantIds(), personId, each -> each.roles().contains(Role.APPROVER))
-                  : areGrants(statement.grantIds(), personId, People::appointsPublisher)
+                  ? intersectRoles(listNamedRoleGrants(statement)).contains(Role.APPROVER)
+                  : intersectRoles(listNamedRoleGrants(statement)).contains(Role.PUBLISHER)
                       && isExclusive(signer)
                       && mayPublisherSign(statement.claim()));
     };
@@ -472,15 +534,14 @@ public final class People {
 
   /** A demotion has no effect on statements under a grant that has replaced it. */
   private boolean isExcludedByDemotion(Statement statement, String publisherId, int depth) {
-    List<Statement> earlier = listWithReplaced(statement.grantIds().stream());
+    Set<Statement> earlier =
+        grantHistory.listWithReplaced(grantHistory.listGrants(statement.grantIds()));
     return listGrants(publisherId)
         .anyMatch(
             each ->
                 isByAdministrator(each)
                     && !appointsPublisher(each.getGrant())
-                    && !each.getGrant().retainedIds().contains(statement.id())
-                    && !earlier.contains(each)
-                    && isEffective(each, depth));
+                    && isUnseen(each, statement, earlier, depth));
   }
 
   private boolean isByAdministrator(Statement statement) {
@@ -506,16 +567,6 @@ public final class People {
   private Stream<Statement> listCancellations(Statement credential) {
     return cancellationsByCredential.getOrDefault(credential.id(), List.of()).stream()
         .filter(each -> isAuthentic(each) && mayCancel(each.signerId(), credential));
-  }
-
-  private List<Statement> removeReplaced(List<Statement> grants) {
-    List<Statement> replaced =
-        listWithReplaced(grants.stream().flatMap(each -> each.getGrant().replacedIds().stream()));
-    return grants.stream().filter(each -> !replaced.contains(each)).toList();
-  }
-
-  private List<Statement> listWithReplaced(Stream<UUID> grantIds) {
-    return collectTransitively(grantIds, each -> each.getGrant().replacedIds().stream());
   }
 
   private List<Statement> collectTransitively(

@@ -2,8 +2,12 @@ package keel.peer.people;
 
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import keel.core.ByteReader;
 import keel.core.ByteWriter;
 import keel.core.MalformedDataException;
@@ -19,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * neither reveals nor creates one. Thread-safe.
  */
 public final class SignIns {
+  private static final Pattern NAME_PATTERN = Pattern.compile("sign-in\\.[0-9a-f-]{36}");
+
   private final DataDirectory directory;
   private final Map<String, Statement> credentialsBySecret = new ConcurrentHashMap<>();
 
@@ -42,6 +48,15 @@ public final class SignIns {
   public @Nullable Statement findCredential(People people, String secret) {
     return credentialsBySecret.computeIfAbsent(
         secret, _ -> readCredential(people, getFileName(secret)));
+  }
+
+  /** Returns the ids of the keys that have a sign-in here, even if their files are gone. */
+  public Set<UUID> listCredentialIds(People people) {
+    return directory.listSideFiles(NAME_PATTERN).stream()
+        .map(name -> readCredential(people, name))
+        .filter(Objects::nonNull)
+        .map(Statement::id)
+        .collect(Collectors.toSet());
   }
 
   public void deleteSecret(String secret) {

@@ -248,7 +248,7 @@ class ApprovalPropertiesTest {
     EnrolmentCode code = issuer.issueCode(approverId);
     first.applyEdit(List.of(new Operation.RecordStatements(issuer.listStatements())));
     for (Site site : sites) {
-      site.key = code.enrolKey(first.readPeople(), "device " + sites.indexOf(site));
+      site.key = code.enrolKey(first.readPeople(), "device " + sites.indexOf(site), Set.of());
       first.applyEdit(List.of(new Operation.RecordStatements(site.key.statements())));
     }
     recordDecision(first, first.document.getRootId(), true, Decision.Verdict.APPROVED);
@@ -289,7 +289,8 @@ class ApprovalPropertiesTest {
     Issuer issuer =
         Issuer.forAdministrator(
             Decision.addSignedBatches(site.readPeople(), site.document), adminKey);
-    issuer.replaceGrant(approverId, null, Set.of(isApprover ? Role.APPROVER : Role.READER), scope);
+    issuer.replaceGrant(
+        approverId, null, Set.of(isApprover ? Role.APPROVER : Role.READER), scope, Set::of);
     Map<Id, Approvals.Status> before = checkStatuses(site);
     Set<Id> seenEdits = Set.copyOf(site.edits.keySet());
     Id edit = site.applyEdit(List.of(new Operation.RecordStatements(issuer.listStatements())));

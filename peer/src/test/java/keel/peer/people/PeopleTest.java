@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.UUID;
+import keel.core.Attribution;
+import keel.core.Id;
 import keel.peer.access.AccessException;
 import keel.peer.access.AdminKey;
 import org.junit.jupiter.api.Test;
@@ -54,7 +56,8 @@ class PeopleTest {
     }
 
     EnrolmentCode.Enrolment enrolKey(EnrolmentCode code) throws AccessException {
-      EnrolmentCode.Enrolment enrolment = code.enrolKey(people, UUID.randomUUID().toString());
+      EnrolmentCode.Enrolment enrolment =
+          code.enrolKey(people, UUID.randomUUID().toString(), Set.of());
       addAll(enrolment.statements());
       return enrolment;
     }
@@ -63,7 +66,7 @@ class PeopleTest {
     EnrolmentCode setRoles(EnrolmentCode.Enrolment publisher, String name, Set<Role> roles)
         throws AccessException {
       Issuer issuer = createIssuer(publisher);
-      EnrolmentCode code = issuer.replaceGrant(getPerson(name).id(), null, roles, null);
+      EnrolmentCode code = issuer.replaceGrant(getPerson(name).id(), null, roles, null, Set::of);
       addAll(issuer.listStatements());
       return code;
     }
@@ -97,7 +100,8 @@ class PeopleTest {
     assertThat(offline.getPerson("Ben").roles()).isEqualTo(AUTHOR);
     assertThatThrownBy(() -> EnrolmentCode.parse(code.substring(0, 500)))
         .hasMessageContaining("incomplete");
-    assertThatThrownBy(() -> EnrolmentCode.parse(code).enrolKey(new People(UUID.randomUUID()), ""))
+    assertThatThrownBy(
+            () -> EnrolmentCode.parse(code).enrolKey(new People(UUID.randomUUID()), "", Set.of()))
         .hasMessageContaining("another manual");
   }
 
@@ -255,7 +259,7 @@ class PeopleTest {
     site.cancelCredential(null, spareId);
     parent.cancelCredential(child.id());
     parent.cancelCredential(publisher.credential().id());
-    parent.replaceGrant(site.getPerson("Ada").id(), null, AUTHOR, null);
+    parent.replaceGrant(site.getPerson("Ada").id(), null, AUTHOR, null, Set::of);
     site.addAll(parent.listStatements());
 
     assertThat(List.of(child, publisher.credential()))
@@ -301,5 +305,89 @@ class PeopleTest {
     List<String> all = sites.stream().flatMap(each -> each.statements.stream()).toList();
     List<Person> expected = new Site().addAll(all.reversed()).people.listPeople();
     sites.forEach(each -> assertThat(each.addAll(all).people.listPeople()).isEqualTo(expected));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void renamesOnOneSiteAndRoleChangesOnAnotherAllTakeEffect(long seed) throws Exception {
+    Random random = new Random(seed);
+    EnrolmentCode code = site.addPerson(null, "Name", AUTHOR);
+    var key = site.enrolKey(code);
+    String personId = site.getPerson("Name").id();
+    Site renaming = site.createCopy();
+    String expectedName = "Name";
+    Set<Role> expectedRoles = AUTHOR;
+    List<Set<Role>> choices = List.of(AUTHOR, PUBLISHER, Set.of(Role.READER, Role.APPROVER));
+    List<Statement> signed = new ArrayList<>();
+    for (int step = 0; step < 25; step++) {
+      switch (random.nextInt(4)) {
+        case 0 -> {
+          expectedName += "x";
+          Issuer issuer = renaming.createIssuer(null);
+          issuer.replaceGrant(personId, expectedName, null, null, Set::of);
+          renaming.addAll(issuer.listStatements());
+        }
+        case 1 -> {
+          expectedRoles = choices.get(random.nextInt(3));
+          code = site.setRoles(null, site.people.findPerson(personId).name(), expectedRoles);
+          key = code == null ? key : site.enrolKey(code);
+          signed.clear();
+        }
+        case 2 -> site.addAll(renaming.statements);
+        default -> renaming.addAll(site.statements);
+      }
+      if (!expectedRoles.equals(AUTHOR)) {
+        signed.add(
+            new PersonalSigner(
+                    site.people, site.people.findPerson(personId), key.credential(), key.key())
+                .signClaim(
+                    expectedRoles.equals(PUBLISHER)
+                        ? new Claim.ReleaseSignature("B", 0, 0, "")
+                        : new Claim.Decisions("")));
+      }
+      People merged = site.createCopy().addAll(renaming.statements).people;
+      assertThat(merged.findPerson(personId).name()).isEqualTo(expectedName);
+      assertThat(merged.findPerson(personId).roles()).isEqualTo(expectedRoles);
+      assertThat(signed).allMatch(merged::isValid);
+    }
+  }
+
+  @Test
+  void concurrentNestedScopesGiveTheInnerOneAndARoleChangeKeepsIt() throws Exception {
+    Id chapter = new Id(1, 1);
+    Id section = new Id(1, 2);
+    Set<Role> approver = Set.of(Role.APPROVER);
+    site.addPerson(null, "Ben", approver);
+    String personId = site.getPerson("Ben").id();
+    Issuer first = site.createIssuer(null);
+    Issuer second = site.createIssuer(null);
+    first.replaceGrant(personId, null, null, Set.of(chapter), Set::of);
+    second.replaceGrant(personId, null, null, Set.of(section), Set::of);
+    site.addAll(first.listStatements()).addAll(second.listStatements());
+
+    assertThat(site.getPerson("Ben").mayApprove(List.of(chapter, section))).isTrue();
+    assertThat(site.getPerson("Ben").resolveScope(Set::of).roles()).containsExactly(Role.READER);
+    Issuer issuer = site.createIssuer(null);
+    issuer.replaceGrant(personId, null, AUTHOR, null, id -> List.of(chapter, id));
+    site.addAll(issuer.listStatements()).setRoles(null, "Ben", approver);
+    assertThat(site.getPerson("Ben").scope()).containsExactly(section);
+  }
+
+  @Test
+  void enrolmentCancelsTheKeysOfItsDirectoryWhateverTheirDevice() throws Exception {
+    EnrolmentCode code = site.addPerson(null, "Ben", AUTHOR);
+    var onCopy = code.enrolKey(site.people, "device", Set.of());
+    var local = code.enrolKey(site.addAll(onCopy.statements()).people, "old device", Set.of());
+    site.addAll(local.statements());
+
+    site.addAll(code.enrolKey(site.people, "device", Set.of(local.credential().id())).statements());
+
+    assertThat(site.people.isActive(onCopy.credential())).isTrue();
+    assertThat(site.people.isActive(local.credential())).isFalse();
+    site.cancelCredential(null, onCopy.credential().id());
+    assertThat(List.of(local, onCopy))
+        .map(each -> new Attribution("Ben", each.credential().getShortId(), "d").encode())
+        .map(site.people::formatAuthor)
+        .containsExactly("Ben (verified on d)", "Ben (verified on d) (key since cancelled)");
   }
 }

@@ -58,6 +58,7 @@ record GrantResource(ApiContext context, KeyFiles keyFiles) {
     RequestBody request =
         new RequestBody(exchange, "name", "roles[]", "scope[]", "adminKey", "passphrase");
     Set<Id> scope = findScope(request);
+    DocumentView snapshot = context.replica().getDocument().createSnapshot();
     signAndRecord(
         exchange,
         request,
@@ -67,7 +68,8 @@ record GrantResource(ApiContext context, KeyFiles keyFiles) {
                   exchange.getPathParameter(),
                   request.findValue("name"),
                   findRoles(request),
-                  scope);
+                  scope,
+                  id -> PeopleResource.listPathIds(snapshot, id));
           return code == null ? Map.of() : Map.of("code", code.encode());
         });
   }

@@ -7,8 +7,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import keel.core.DocumentView;
+import keel.core.Id;
+import keel.core.NodeView;
 import keel.formats.json.Json;
 import keel.formats.jsonl.NodeJson;
+import keel.formats.presentation.ManualTree;
 import keel.peer.api.context.ApiContext;
 import keel.peer.api.context.Authorizer;
 import keel.peer.http.Exchange;
@@ -29,7 +33,11 @@ record PeopleResource(ApiContext context, KeyFiles keyFiles) {
           json.writeBooleanField("isRequired", isRequired);
           if (principal != null) {
             json.writeObjectFieldStart("person");
-            writePerson(json, principal.person());
+            writePerson(
+                json,
+                principal
+                    .person()
+                    .resolveScope(id -> listPathIds(context.replica().getDocument(), id)));
             json.writeEndObject();
           }
         });
@@ -38,6 +46,7 @@ record PeopleResource(ApiContext context, KeyFiles keyFiles) {
   /** Verifies every signature, so it runs on a worker. */
   void listPeople(Exchange exchange) {
     People people = context.authorizer().getPeople();
+    DocumentView snapshot = context.replica().getDocument().createSnapshot();
     Map<String, String> deviceNames = new HashMap<>();
     context
         .network()
@@ -53,8 +62,8 @@ record PeopleResource(ApiContext context, KeyFiles keyFiles) {
                 for (Person person : people.listPeople()) {
                   List<Statement> credentials = people.listCredentials(person.id());
                   json.writeStartObject();
-                  writePerson(json, person);
-                  json.writeBooleanField("hasConcurrentGrants", person.grants().size() > 1);
+                  writePerson(json, person.resolveScope(id -> listPathIds(snapshot, id)));
+                  json.writeBooleanField("hasConcurrentGrants", person.hasConcurrentGrants());
                   json.writeBooleanField("hasDisputedGrant", !person.disputedGrants().isEmpty());
                   json.writeBooleanField(
                       "isEnrolledHere",
@@ -69,6 +78,13 @@ record PeopleResource(ApiContext context, KeyFiles keyFiles) {
                 writeCredentials(json, people, people.listCredentials(""), deviceNames);
               });
         });
+  }
+
+  /** Returns {@code id} and those of its ancestors that this peer has. */
+  static List<Id> listPathIds(DocumentView document, Id id) {
+    ManualTree tree = new ManualTree(document);
+    NodeView node = tree.findNode(id);
+    return node == null ? List.of(id) : tree.listPath(node).stream().map(NodeView::id).toList();
   }
 
   private static void writePerson(JsonGenerator json, Person person) throws IOException {

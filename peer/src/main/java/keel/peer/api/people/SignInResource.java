@@ -1,6 +1,7 @@
 package keel.peer.api.people;
 
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -44,9 +45,14 @@ record SignInResource(ApiContext context, KeyFiles keyFiles) {
     exchange.runStepOn(
         context.requestWorker(),
         _ -> {
+          Set<UUID> localIds = new HashSet<>(keyFiles.listCredentialIds());
+          localIds.addAll(context.authorizer().getSignIns().listCredentialIds(people));
           EnrolmentCode.Enrolment enrolment =
               EnrolmentCode.parse(request.getValue("code"))
-                  .enrolKey(Decision.addSignedBatches(people, snapshot), device.id().toString());
+                  .enrolKey(
+                      Decision.addSignedBatches(people, snapshot),
+                      device.id().toString(),
+                      localIds);
           keyFiles.writeKey(
               enrolment.credential().id(), enrolment.key(), request.getValue("passphrase"));
           JsonFields reply = createSignIn(exchange, enrolment.credential(), enrolment.key());
