@@ -165,6 +165,25 @@ class SitesTest {
     sites.network.runUntil(sites.cluster::hasConverged, 5000);
   }
 
+  /** The failure directly follows a sign of life, and only the laptop can dial. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void idleSatelliteLinkThatFailsSilentlyIsReplacedWithinTenSeconds() {
+    SimulatedSites sites = new SimulatedSites(1, 1, 1, new AccessLink(1, 700));
+    SimulatedPeer office = sites.cluster.peers.getFirst();
+    SimulatedPeer laptop = sites.cluster.peers.getLast();
+    office.dialsOnlyOwnZone = true;
+    sites.network.runFor(60_000);
+    laptop.crossingBytes.clear();
+    sites.network.runUntil(() -> !laptop.crossingBytes.isEmpty(), 5000);
+    sites.cluster.peers.forEach(
+        peer -> peer.listOpenLinks().forEach(SimulatedLink::dropAllPackets));
+
+    office.makeEdit(30);
+
+    sites.network.runUntil(sites.cluster::hasConverged, 10_000);
+  }
+
   /** The link is idle at the failure, so the time counts from the first edit. */
   private static void assertFailover(SimulatedSites sites, SimulatedPeer failed, Failure failure) {
     sites.network.runFor(20_000);
