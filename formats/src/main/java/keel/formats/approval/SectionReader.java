@@ -197,7 +197,7 @@ public final class SectionReader {
       lines.add(line);
       boolean isPrinted = next.reuseDepth > 0 || tree.getOrigin(node).isPrinted();
       Id warning = next.warning;
-      if (warning == null && isPrinted && presentation.role().isWarning(node)) {
+      if (warning == null && isPrinted && next.presenter.warnings.isWarning(node)) {
         warning = node.id();
         emptyWarnings.add(warning);
       }

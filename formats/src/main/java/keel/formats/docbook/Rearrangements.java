@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import keel.formats.xml.Conditions;
 import keel.formats.xml.Flattening;
+import keel.formats.xml.SignalWords;
 import keel.formats.xml.Translator;
 import keel.formats.xml.Vocabulary;
 import keel.formats.xml.XmlNode;
@@ -80,6 +81,22 @@ final class Rearrangements {
     return heading;
   }
 
+  /** Starts {@code admonition} with the English {@code word}, unless its text starts with that. */
+  static void insertSignalWord(XmlNode admonition, String word) {
+    int index = TagRepair.startsWithTitle(admonition) ? 1 : 0;
+    XmlNode first = admonition;
+    while (!first.isText() && !first.pinChildren().isEmpty()) {
+      first = first.getChildren().getFirst();
+    }
+    if (!first.isText() || !SignalWords.findLevel(first.text).equalsIgnoreCase(word)) {
+      admonition.insertChildren(index, List.of(createSignalHeading(word)));
+    }
+  }
+
+  private static XmlNode createSignalHeading(String word) {
+    return createHeading(XmlNode.createElement("title", List.of(XmlNode.createText(word))));
+  }
+
   /** Returns what stands for {@code element} where it is not allowed but its content may be. */
   static List<XmlNode> flattenElement(Vocabulary vocabulary, XmlNode element, boolean isInText) {
     if (element.name.equals("title") && !isInText) {
@@ -94,8 +111,7 @@ final class Rearrangements {
     }
     String signalWord = SIGNAL_WORDS.get(element.name);
     if (signalWord != null) {
-      nodes.add(
-          createHeading(XmlNode.createElement("title", List.of(XmlNode.createText(signalWord)))));
+      nodes.add(createSignalHeading(signalWord));
     }
     for (XmlNode child : Flattening.spellOutContent(element, element.getChildren())) {
       nodes.add(child.name.equals("title") ? createHeading(child) : child);

@@ -66,6 +66,7 @@ final class TagRepair {
     }
     if (element.name.equals("danger") && !element.isInline) { // New in DocBook 5.2.
       renameElement(element, "warning");
+      Rearrangements.insertSignalWord(element, "Danger");
     } else if (type == null || !type.hasRequiredAttributes(element)) {
       if (element.isInline && type != null && element.getChildren().isEmpty()) {
         element.setChildren(List.of(XmlNode.createText(describeBrokenReference(element))));

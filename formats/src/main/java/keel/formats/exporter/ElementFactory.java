@@ -7,6 +7,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import keel.core.Conflict;
 import keel.core.Id;
 import keel.core.NodeView;
@@ -42,6 +43,8 @@ final class ElementFactory {
   private static final Set<String> TEXT_HOLDERS = Set.of("para", "programlisting", "title");
   private static final Set<String> LIST_SEPARATORS =
       Set.of("stepsection", "data", XmlNode.COMMENT, XmlNode.INSTRUCTION);
+  private static final Pattern FRONT_MATTER =
+      Pattern.compile("abstract|identAndStatusSection|shortdesc|.*info|(sub|book)?title");
   private static final List<String> UNCHECKED_FLAGS =
       List.of(Reserved.UNCHECKED_TAG, Reserved.UNCHECKED_CONTENT);
 
@@ -86,6 +89,9 @@ final class ElementFactory {
   /** The exported section, or its topic, which repeats the conditions of its ancestors. */
   private @Nullable Id noticeHolder;
 
+  /** The exported section, topic or body that is yet to get the preceding warnings. */
+  private @Nullable Id warningHolder;
+
   ElementFactory(ManualIndex index, PictureElements pictures) {
     this.pictures = pictures;
     this.index = index;
@@ -107,23 +113,51 @@ final class ElementFactory {
     parent.nodeId = id;
     Translator.translateTag(targetVocabulary, parent);
     List<XmlNode> nodes = new ArrayList<>();
+    if (!tree.isSection(node) && !tree.isReferencedTopic(node)) {
+      nodes.addAll(presented.createNotices(presenter.listInheritedNotices(node), parent.scope));
+      appendPrecedingWarnings(parent, nodes);
+    } else {
+      noticeHolder = Objects.requireNonNullElse(tree.findTopic(node), node).id();
+      warningHolder = noticeHolder;
+    }
+    appendNode(node, parent, new Context(presenter), nodes);
+    parent.setChildren(nodes);
+    return nodes.size() == 1 && id.equals(nodes.getFirst().nodeId) ? nodes.getFirst() : parent;
+  }
+
+  private void appendPrecedingWarnings(XmlNode parent, List<XmlNode> siblings) {
+    index
+        .listIncompleteAncestors(index.ancestors.getFirst())
+        .forEach(text -> appendNotice(text, parent, siblings));
     index.precedingWarnings.forEach(
         (warning, warningPresenter) -> {
           appendNode(
               tree.getNode(warning),
               parent,
               new Context(null, warningPresenter.equals(presenter) ? 0 : 1, 0, warningPresenter),
-              nodes);
-          nodes.addAll(presented.createNotices(index.getWarningNotices(warning), parent.scope));
+              siblings);
+          siblings.addAll(presented.createNotices(index.getWarningNotices(warning), parent.scope));
         });
-    if (!tree.isSection(node) && !tree.isReferencedTopic(node)) {
-      nodes.addAll(0, presented.createNotices(presenter.listInheritedNotices(node), parent.scope));
-    } else {
-      noticeHolder = Objects.requireNonNullElse(tree.findTopic(node), node).id();
+  }
+
+  /**
+   * Appends the preceding warnings if the content of the exported section starts before {@code
+   * child}, which is null at the end of {@code node}.
+   */
+  private void appendWarningsAtStart(
+      NodeView node, @Nullable NodeView child, XmlNode element, List<XmlNode> children) {
+    if (!node.id().equals(warningHolder)) {
+      return;
+    } else if (child != null
+        && tree.isTransparent(child)
+        && !presenter.hullFilter.isExcluded(child)
+        && presenter.findReusedNode(child) == null) {
+      warningHolder = child.id();
+    } else if (child == null
+        || (presenter.isPrintedContent(child) && !FRONT_MATTER.matcher(child.type()).matches())) {
+      warningHolder = null;
+      appendPrecedingWarnings(element, children);
     }
-    appendNode(node, parent, new Context(presenter), nodes);
-    parent.setChildren(nodes);
-    return nodes.size() == 1 && id.equals(nodes.getFirst().nodeId) ? nodes.getFirst() : parent;
   }
 
   private void appendNode(NodeView node, XmlNode parent, Context context, List<XmlNode> siblings) {
@@ -329,6 +363,7 @@ final class ElementFactory {
             : List.of(presented.createElement("para", line, element.scope)));
     Context reuse = context.enterReuse(node);
     if (presentation.reusedNode() != null && canReuse(reuse, element, children)) {
+      appendWarningsAtStart(node, null, element, children);
       appendPresentedContent(
           tree.getNode(presentation.reusedNode()), element, holdsText, reuse, children);
     }
@@ -440,6 +475,7 @@ final class ElementFactory {
     } else {
       selectExpandedReferences(childNodes);
       for (NodeView child : childNodes) {
+        appendWarningsAtStart(node, child, element, children);
         if (!notes.isEmpty()
             && (Role.fromType(child.type()) == Role.ITEM || tree.isSection(child))) {
           notes.forEach(note -> children.add(createParagraph(note, element)));
@@ -448,6 +484,7 @@ final class ElementFactory {
         appendNotice(index.findGapNotice(node.id(), child.id()), element, children);
         appendNode(child, element, context, children);
       }
+      appendWarningsAtStart(node, null, element, children);
       appendNotice(index.findGapNotice(node.id(), null), element, children);
     }
     for (String note : notes) {

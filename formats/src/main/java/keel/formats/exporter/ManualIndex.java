@@ -115,15 +115,7 @@ public final class ManualIndex {
           "node " + root + " is marked for other hulls than " + hull);
     }
     document.walkSubtree(root, (node, _) -> indexNode(node));
-    PrecedingWarnings.listWarnings(presenter, ancestors.getFirst())
-        .forEach(
-            (id, warning) -> {
-              precedingWarnings.put(id, warning.presenter());
-              warningNotices.put(id, warning.listConditionNotices(id));
-            });
-    precedingWarnings
-        .keySet()
-        .forEach(warning -> document.walkSubtree(warning, (node, _) -> indexNode(node)));
+    indexPrecedingWarnings();
     for (Conflict conflict : conflicts) {
       if (isUnderRoot(conflict.node())) {
         conflictCount++;
@@ -154,8 +146,8 @@ public final class ManualIndex {
   }
 
   /**
-   * Indexes {@code section} without its subsections, in a time that the rest of the manual does not
-   * affect.
+   * Indexes {@code section} without its subsections. Of the rest of the manual, it reads only what
+   * precedes the section directly in its ancestors.
    */
   public static ManualIndex indexSection(
       DocumentView document, Id section, @Nullable String hull, Supplier<TargetIndex> targets) {
@@ -168,9 +160,41 @@ public final class ManualIndex {
           document.getConflicts(node.id()).forEach(index::addConflict);
           return depth == 0 || !tree.isSection(node);
         });
+    for (Id warning :
+        PrecedingWarnings.listWarnings(new Presenter(tree, targets), tree.getNode(section))
+            .keySet()) {
+      document.walkSubtree(
+          warning,
+          (node, _) -> {
+            document.getConflicts(node.id()).forEach(index::addConflict);
+            return true;
+          });
+    }
     document.walkSubtree(
         section, (node, depth) -> (depth == 0 || !tree.isSection(node)) && index.indexNode(node));
+    index.indexPrecedingWarnings();
     return index;
+  }
+
+  private void indexPrecedingWarnings() {
+    PrecedingWarnings.listWarnings(presenter, ancestors.getFirst())
+        .forEach(
+            (id, warning) -> {
+              precedingWarnings.put(id, warning.presenter());
+              warningNotices.put(id, warning.listConditionNotices(id));
+              document.walkSubtree(id, (node, _) -> indexNode(node));
+            });
+  }
+
+  /** Returns a notice for each ancestor of {@code node} that lacks its deleted content. */
+  public List<String> listIncompleteAncestors(NodeView node) {
+    return presenter.tree.listPath(node).stream()
+        .filter(step -> step.state() == NodeState.RETAINED && !step.id().equals(node.id()))
+        .map(
+            step ->
+                "[INCOMPLETE: this is a part of “%s”, which was deleted. Its warnings may be missing.]"
+                    .formatted(presenter.summarizeNode(step).text()))
+        .toList();
   }
 
   /** Returns whether the hull filter excludes the exported node or an ancestor of it. */

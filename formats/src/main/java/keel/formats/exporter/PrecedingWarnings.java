@@ -9,7 +9,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import keel.core.Id;
@@ -19,7 +18,7 @@ import keel.formats.presentation.ManualTree;
 import keel.formats.presentation.Presentation;
 import keel.formats.presentation.Presenter;
 import keel.formats.presentation.Role;
-import org.jspecify.annotations.Nullable;
+import keel.formats.presentation.Warnings;
 
 /** Finds the warnings outside a subtree that apply to it. */
 public final class PrecedingWarnings {
@@ -59,92 +58,61 @@ public final class PrecedingWarnings {
   private final Set<Id> ancestors = new HashSet<>();
   private final Map<Id, Set<List<String>>> visitedConditions = new HashMap<>();
 
-  private final BiPredicate<NodeView, Role> isWarning;
-
-  private PrecedingWarnings(Presenter presenter, BiPredicate<NodeView, Role> isWarning) {
-    this.isWarning = isWarning;
+  private PrecedingWarnings(Presenter presenter) {
     this.presenter = presenter;
     tree = presenter.tree;
   }
 
   /**
-   * Returns the warnings, cautions and important notes that the enclosing sections have before
-   * {@code root}, outside other procedures and sections. A procedure that is printed alone must not
-   * lose them. Each has the presenter for its key scope.
+   * Returns the warnings before {@code root} that govern it, as {@link Warnings} defines that. Each
+   * has the presenter for its key scope.
    */
-  static Map<Id, Warning> listWarnings(Presenter presenter, NodeView root) {
-    return listWarnings(
-        presenter,
-        root,
-        presenter.findRole(root) == Role.SECTION ? presenter.tree.findSection(root).id() : null);
-  }
-
-  /**
-   * As {@link #listWarnings(Presenter, NodeView)}, for the warnings before {@code root} in its
-   * ancestor {@code scope}, or in the whole manual if {@code scope} is null.
-   */
-  public static Map<Id, Warning> listWarnings(
-      Presenter presenter, NodeView root, @Nullable Id scope) {
+  public static Map<Id, Warning> listWarnings(Presenter presenter, NodeView root) {
     ManualTree tree = presenter.tree;
-    PrecedingWarnings finder =
-        new PrecedingWarnings(presenter, (node, role) -> role.isWarning(node));
+    PrecedingWarnings finder = new PrecedingWarnings(presenter);
     List<NodeView> path = tree.listPath(root);
     path.forEach(node -> finder.ancestors.add(node.id()));
-    int firstDepth = scope == null ? 0 : path.stream().map(NodeView::id).toList().indexOf(scope);
-    for (int depth = firstDepth; depth < path.size() - 1; depth++) {
-      finder.addNotices(path.get(depth), List.of());
-      List<Id> siblings = tree.getChildren(path.get(depth));
-      // A list or item of this type is another procedure or step.
-      String ownType = path.get(depth + 1).type();
+    for (int depth = 0; depth < path.size() - 1; depth++) {
+      NodeView ancestor = path.get(depth);
+      finder.addNotices(ancestor, List.of());
+      NodeView reused = presenter.findReusedNode(ancestor);
+      if (reused != null) {
+        finder.searchNodes(tree.getChildren(reused), presenter.enterReuse(ancestor));
+      }
+      List<Id> siblings = tree.getChildren(ancestor);
       finder.searchNodes(
-          siblings.subList(0, siblings.indexOf(path.get(depth + 1).id())),
-          (node, role) ->
-              (role == Role.STEPS || role == Role.ITEM)
-                  && (node.type().equals(ownType)
-                      || node.type().matches("(?i).*(procedure|steps?)")));
+          siblings.subList(0, siblings.indexOf(path.get(depth + 1).id())), presenter);
     }
     return finder.warnings;
   }
 
   /**
-   * Returns the warnings in {@code excluded}, a subtree that a hull filter excludes, that can apply
-   * to the content after it: all but those of a whole section or procedure.
+   * Returns the warnings in {@code excluded}, a subtree that a hull filter excludes, that govern
+   * the content after it.
    */
   public static Map<Id, Warning> listRetainedWarnings(Presenter presenter, NodeView excluded) {
-    PrecedingWarnings finder =
-        new PrecedingWarnings(
-            presenter,
-            (node, role) -> role.isWarning(node) || presenter.hullFilter.isWarning(node));
-    finder.searchNodes(
-        List.of(excluded.id()),
-        (node, role) ->
-            role == Role.STEPS
-                && node.type().matches("(?i).*procedure|steps")
-                && presenter.tree.listPath(node).stream()
-                    .noneMatch(step -> Role.fromType(step.type()) == Role.ITEM));
+    PrecedingWarnings finder = new PrecedingWarnings(presenter);
+    finder.searchNodes(List.of(excluded.id()), presenter);
     return finder.warnings;
   }
 
-  /** Enters no section, and no node that {@code isProcedure} accepts with its role. */
-  private void searchNodes(List<Id> nodes, BiPredicate<NodeView, Role> isProcedure) {
+  private void searchNodes(List<Id> nodes, Presenter nodePresenter) {
     Deque<PendingNode> pending = new ArrayDeque<>();
-    pushNodes(pending, nodes, presenter, List.of());
+    pushNodes(pending, nodes, nodePresenter, List.of());
     while (!pending.isEmpty()) {
       PendingNode next = pending.pop();
       NodeView node = tree.getNode(next.id);
-      Role role = next.presenter.findRole(node);
       Set<List<String>> visited =
           visitedConditions.computeIfAbsent(node.id(), _ -> new HashSet<>());
       List<String> outerConditions =
           visited.size() < MAX_ALTERNATIVE_COUNT ? next.conditions : List.of();
-      if (isProcedure.test(node, role)
-          || (role == Role.SECTION && !tree.isReferencedTopic(node))
+      if (next.presenter.warnings.endsScope(node)
           || !presenter.isPrintedContent(node)
           || ancestors.contains(node.id())
           || !visited.add(outerConditions)) {
         continue;
       }
-      if (isWarning.test(node, role)) {
+      if (next.presenter.warnings.isWarning(node)) {
         addWarning(node.id(), next.presenter, outerConditions);
         continue;
       }

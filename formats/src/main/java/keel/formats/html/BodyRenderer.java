@@ -131,6 +131,13 @@ public final class BodyRenderer {
     }
   }
 
+  /** Renders each of {@code lines} as a paragraph of {@code className}. */
+  public void renderLines(String className, List<String> lines) throws IOException {
+    for (String line : lines) {
+      texts.writeElement("p", className, line);
+    }
+  }
+
   /** Renders a node from outside the page's subtree. */
   public void renderExcerpt(Id node, Presenter excerptPresenter) throws IOException {
     runTasks(

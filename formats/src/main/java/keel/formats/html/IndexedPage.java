@@ -45,7 +45,11 @@ public class IndexedPage implements BodyRenderer.Page {
    */
   public final void renderBody(XmlHandler output) throws IOException {
     BodyRenderer renderer = new BodyRenderer(presenter, this, output, index.getMaxReusedCount());
+    renderer.renderLines("alert", index.listIncompleteAncestors(root));
     renderer.renderNotices(presenter.listInheritedNotices(root));
+    if (tree.isSection(root) && !index.precedingWarnings.isEmpty()) {
+      renderer.renderLines("version", List.of("From the enclosing sections:"));
+    }
     for (Map.Entry<Id, Presenter> warning : index.precedingWarnings.entrySet()) {
       renderer.renderExcerpt(warning.getKey(), warning.getValue());
       renderer.renderNotices(index.getWarningNotices(warning.getKey()));

@@ -21,7 +21,6 @@ public final class HullFilter {
   private final Presenter presenter;
   private final ManualTree tree;
   private final Hulls hulls;
-  private final WarningParts warningParts;
 
   /** By table, the rows that a cell spanning several rows covers. */
   private final Map<Id, Set<Id>> spannedRowsByTable = ManualTree.createCache();
@@ -30,7 +29,6 @@ public final class HullFilter {
     this.presenter = presenter;
     this.tree = tree;
     this.hull = hull;
-    warningParts = new WarningParts(presenter, tree);
     hulls = hull == null ? new Hulls(List.of()) : Hulls.readHulls(tree.getDocument());
     if (hull != null) {
       hulls.checkHull(hull);
@@ -79,26 +77,24 @@ public final class HullFilter {
         || role == Role.ENTRY
         || role == Role.ROWS
         || role == Role.HIDDEN
-        || isWarning(node)) {
+        || presenter.warnings.isWarning(node)
+        || (role == Role.TABLE && presenter.warnings.containsWarning(node))) {
       return false;
     }
     NodeView parent = tree.getNode(node.parent());
     return !isInAdmonition(parent)
         && (role != Role.ROW
-            || !(Profile.HEADING_ROWS.contains(node.type())
-                || Profile.HEADING_ROWS.contains(parent.type())
+            || !(presenter.warnings.isHeadingRow(node)
                 || isSpanned(node)
-                || warningParts.containsWarning(Grids.findTable(tree, node))));
+                || presenter.warnings.containsWarning(Grids.findTable(tree, node))));
   }
 
-  /** Returns whether {@code node} is a warning, or may be a part of one. */
-  public boolean isWarning(NodeView node) {
-    return warningParts.isWarningPart(node);
-  }
-
-  /** Returns whether {@code node} is a note, caution or warning, or is in one. */
+  /** Returns whether {@code node} is a note or a warning, or is in one. */
   boolean isInAdmonition(NodeView node) {
-    return tree.listPath(node).stream().anyMatch(step -> Role.fromType(step.type()).isAdmonition());
+    return tree.listPath(node).stream()
+        .anyMatch(
+            step ->
+                Role.fromType(step.type()).isAdmonition() || presenter.warnings.isWarning(step));
   }
 
   /** A condition with an open conflict may yet include the hull. */

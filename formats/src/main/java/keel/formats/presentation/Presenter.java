@@ -50,6 +50,7 @@ public final class Presenter {
   public final Targets targets;
   public final ReferencePresenter references;
   public final HullFilter hullFilter;
+  public final Warnings warnings;
   private final TextPresenter texts;
   final EarlierImports earlierImports;
   final boolean omitsNumbers;
@@ -77,6 +78,7 @@ public final class Presenter {
       ManualTree tree, Supplier<TargetIndex> index, boolean omitsNumbers, @Nullable String hull) {
     this.omitsNumbers = omitsNumbers;
     this.index = index;
+    warnings = new Warnings(this, tree, null);
     hullFilter = new HullFilter(this, tree, hull);
     this.tree = tree;
     base = this;
@@ -94,6 +96,7 @@ public final class Presenter {
       Presenter base, String reuseKeyScope, ReusedNumbers reusedNumbers, HullFilter hullFilter) {
     this.base = base;
     this.hullFilter = hullFilter;
+    warnings = new Warnings(this, base.tree, base.warnings);
     index = base.index;
     omitsNumbers = base.omitsNumbers;
     this.reusedNumbers = reusedNumbers;
@@ -225,7 +228,7 @@ public final class Presenter {
   }
 
   /** Returns the first of {@code note} and the notes that it reuses that has a {@code type}. */
-  private NodeView findSeveritySource(NodeView note) {
+  NodeView findSeveritySource(NodeView note) {
     Set<Id> visited = new HashSet<>();
     NodeView source = note;
     while (source.attributes().getOrDefault("type", "-dita-use").startsWith("-dita-use")

@@ -365,7 +365,7 @@ public final class ReferencePresenter {
     return target.mark() != null
         ? Profile.FOOTNOTES.contains(target.mark().type())
         : Profile.FOOTNOTES.contains(target.node().type())
-            || presenter.hullFilter.isWarning(target.node());
+            || presenter.warnings.isWarning(target.node());
   }
 
   /** Returns the words that follow a reference if the hull filter excludes its {@code target}. */

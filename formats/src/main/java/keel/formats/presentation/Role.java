@@ -6,7 +6,6 @@ import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import keel.core.NodeView;
 import keel.formats.json.JsonReader;
 import keel.formats.xml.Resources;
 
@@ -45,16 +44,6 @@ public enum Role {
 
   public boolean isAdmonition() {
     return this == NOTE || this == CAUTION || this == WARNING;
-  }
-
-  /** Returns whether {@code node}, which has this role, applies to what follows it. */
-  public boolean isWarning(NodeView node) {
-    return this == WARNING
-        || this == CAUTION
-        || (this == NOTE
-            && node.attributes()
-                .getOrDefault("type", node.type())
-                .matches("important|attention|notice|restriction"));
   }
 
   private static Map<String, Role> readRoles() {

@@ -146,6 +146,7 @@ public final class SiteExporter {
   /** Repeats the conditions and warnings of other pages that apply to the page of {@code root}. */
   private void renderContext(NodeView root, BodyRenderer renderer, TextOutput output)
       throws IOException {
+    renderer.renderLines("alert", index.listIncompleteAncestors(root));
     renderer.renderNotices(index.presenter.listInheritedNotices(root));
     Map<Id, PrecedingWarnings.Warning> warnings = listEnclosingWarnings(root);
     if (!warnings.isEmpty()) {
@@ -169,10 +170,7 @@ public final class SiteExporter {
             ? new EnclosingWarnings(latest.childIndex + 1, latest.warnings)
             : new EnclosingWarnings(
                 siblings.indexOf(section.id()),
-                PrecedingWarnings.listWarnings(
-                    index.presenter,
-                    section,
-                    index.precedingWarnings.isEmpty() ? plan.sections.getFirst().id : null));
+                PrecedingWarnings.listWarnings(index.presenter, section));
     warningsByParent.put(parent, current);
     return current.warnings;
   }

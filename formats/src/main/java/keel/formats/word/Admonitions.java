@@ -2,37 +2,35 @@ package keel.formats.word;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import keel.formats.xml.SignalWords;
 import keel.formats.xml.XmlNode;
 
 /** Recognizes warnings, cautions and notes by their style or their signal word. */
 final class Admonitions {
-  private static final Pattern STYLE_NAME =
-      Pattern.compile("(?i)(?<!\\p{L})(" + SignalWords.WORDS + ")s?(?!\\p{L})");
+  private static final Pattern WORD_BOUNDARY = Pattern.compile("\\P{L}+|(?<=\\p{Ll})(?=\\p{Lu})");
 
   private Admonitions() {}
 
   /** Returns the element for a paragraph with {@code styleNames}, or "". */
   static String findStyleType(List<String> styleNames) {
-    for (String name : styleNames) {
-      Matcher word = STYLE_NAME.matcher(name.replaceAll("(?<=\\p{Ll})(?=\\p{Lu})", " "));
-      if (word.find()) {
-        return getType(word.group(1));
-      }
-    }
-    return "";
+    return styleNames.stream()
+        .flatMap(WORD_BOUNDARY::splitAsStream)
+        .flatMap(word -> Stream.of(word, word.replaceFirst("[sS]$", "")))
+        .map(word -> getType(SignalWords.findWordLevel(word)))
+        .filter(type -> !type.isEmpty())
+        .findFirst()
+        .orElse("");
   }
 
   /** Returns the element for a paragraph that starts with a signal word, or "". */
   static String findSignalType(String text) {
-    return getType(SignalWords.findSignalWord(text));
+    return getType(SignalWords.findUnambiguousLevel(text));
   }
 
-  private static String getType(String word) {
-    return word.toLowerCase(Locale.ROOT).replace("notice", "note");
+  static String getType(String level) {
+    return level.replace("notice", "note");
   }
 
   /**
@@ -71,25 +69,37 @@ final class Admonitions {
   }
 
   /**
-   * Returns a warning around {@code block} if that is a table of one or two cells with words, of
-   * which only the first starts with a warning. Returns any other block unchanged.
+   * Returns a warning around {@code block} if that is a table with one warning at its start, and
+   * with words in only one cell of each later row. Returns any other block, without the warnings
+   * that only name a column or a value.
    */
   static Block convertLayoutTable(Block block) {
-    if (!block.node().name.equals("informaltable")) {
+    if (!block.node().name.matches("(informal)?table")) {
       return block;
     }
-    List<XmlNode> cells =
-        block.node().getChildren().getFirst().getChildren().stream()
-            .flatMap(rowGroup -> rowGroup.getChildren().stream())
-            .flatMap(row -> row.getChildren().stream())
-            .filter(cell -> Block.collectText(cell).chars().anyMatch(Character::isLetterOrDigit))
-            .toList();
+    List<XmlNode> cells = new ArrayList<>();
+    boolean hasColumns = false;
+    boolean isFirstRow = true;
+    for (XmlNode rowGroup : block.node().getChildren().getLast().getChildren()) {
+      for (XmlNode row : rowGroup.getChildren()) {
+        unwrapTableValues(row, rowGroup.name.equals("thead"), isFirstRow);
+        List<XmlNode> rowCells =
+            row.getChildren().stream()
+                .filter(
+                    cell -> Block.collectText(cell).chars().anyMatch(Character::isLetterOrDigit))
+                .toList();
+        hasColumns |= rowCells.size() > (cells.isEmpty() ? 2 : 1);
+        cells.addAll(rowCells);
+        isFirstRow = false;
+      }
+    }
     List<XmlNode> warnings =
         cells.stream()
             .flatMap(cell -> cell.getChildren().stream())
-            .filter(node -> node.name.matches("danger|warning|caution|important"))
+            .filter(Admonitions::isWarningElement)
             .toList();
-    if (cells.size() > 2
+    if (hasColumns
+        || block.node().name.equals("table")
         || warnings.size() != 1
         || !cells.getFirst().getChildren().getFirst().equals(warnings.getFirst())) {
       return block;
@@ -103,6 +113,22 @@ final class Admonitions {
         0,
         null,
         block.indent());
+  }
+
+  private static void unwrapTableValues(XmlNode row, boolean isHeadingRow, boolean isFirstRow) {
+    List<String> texts = row.getChildren().stream().map(Block::collectText).toList();
+    for (int index = 0; index < texts.size(); index++) {
+      List<XmlNode> content = row.getChildren().get(index).getChildren();
+      if (content.size() == 1
+          && isWarningElement(content.getFirst())
+          && SignalWords.isTableValue(texts, index, isHeadingRow, isFirstRow)) {
+        content.addAll(content.removeFirst().getChildren());
+      }
+    }
+  }
+
+  private static boolean isWarningElement(XmlNode node) {
+    return SignalWords.isWarningLevel(SignalWords.findWordLevel(node.name));
   }
 
   private static boolean isBare(XmlNode admonition) {

@@ -20,6 +20,7 @@ final class BlockReader {
   private final Conversion conversion;
   private final InlineReader inlineReader;
   private final boolean isBody;
+  private final Boxes boxes;
 
   /** The bookmarks that wait for the next paragraph with content. */
   private final List<String> pendingBookmarks = new ArrayList<>();
@@ -27,6 +28,7 @@ final class BlockReader {
   BlockReader(Conversion conversion, Part part, boolean isBody) {
     this.conversion = conversion;
     this.isBody = isBody;
+    boxes = new Boxes(conversion);
     inlineReader = new InlineReader(conversion, part);
   }
 
@@ -44,34 +46,21 @@ final class BlockReader {
     return ListBuilder.nestLists(readBlocks(cell, false), conversion.listNumbers);
   }
 
-  /**
-   * Returns a sidebar or, for a box that starts with a warning, one warning with all its content.
-   */
+  /** Returns a sidebar or, for a box with a signal word, a warning with all its content. */
   List<Block> readTextBox(WordElement box) throws IOException {
-    List<Block> blocks = readStory(box);
-    if (blocks.isEmpty() || (blocks.size() == 1 && blocks.getFirst().kind() == Kind.CAPTION)) {
-      return blocks;
-    }
-    List<XmlNode> nodes = ListBuilder.nestLists(blocks, conversion.listNumbers);
-    if (blocks.getFirst().kind() != Kind.ADMONITION) {
-      return List.of(Block.fromNode(Block.createElement("sidebar", nodes), Kind.OTHER));
-    }
-    List<Block> admonitions = new ArrayList<>();
-    for (XmlNode node : nodes) {
-      if (blocks.stream()
-          .anyMatch(block -> block.node().equals(node) && block.kind() == Kind.ADMONITION)) {
-        admonitions.add(Block.fromNode(node, Kind.ADMONITION));
-      } else {
-        admonitions.getLast().node().getChildren().add(node);
-      }
-    }
-    return admonitions;
+    List<Block> blocks = new ArrayList<>();
+    addBlocks(box, false, blocks);
+    inlineReader.fields.checkTermination();
+    blocks = Captions.attachCaptions(blocks).stream().map(Admonitions::convertLayoutTable).toList();
+    return blocks.isEmpty() || (blocks.size() == 1 && blocks.getFirst().kind() == Kind.CAPTION)
+        ? blocks
+        : boxes.convertTextBox(blocks);
   }
 
   private List<Block> readBlocks(WordElement parent, boolean allowsSections) throws IOException {
     List<Block> blocks = new ArrayList<>();
     addBlocks(parent, allowsSections, blocks);
-    return Admonitions.joinParagraphs(Captions.attachCaptions(blocks)).stream()
+    return Admonitions.joinParagraphs(boxes.joinFrames(Captions.attachCaptions(blocks))).stream()
         .map(Admonitions::convertLayoutTable)
         .toList();
   }
@@ -227,6 +216,7 @@ final class BlockReader {
                 indent));
       }
     }
+    boxes.addParagraph(properties, own);
     pendingBookmarks.addAll(content.bookmarks);
     if (!own.isEmpty()) {
       Block first = own.getFirst();

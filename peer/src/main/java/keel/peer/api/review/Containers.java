@@ -36,8 +36,7 @@ final class Containers {
   boolean isInWarning(Id node) {
     Predicate<Id> isWarning =
         id ->
-            getRole(id).isAdmonition()
-                && presenter.findRole(presenter.tree.getNode(id)) != Role.NOTE;
+            getRole(id).isAdmonition() && presenter.warnings.isWarning(presenter.tree.getNode(id));
     return !findAncestor(node, warnings, isWarning).equals(snapshot.getRootId());
   }
 
