@@ -147,7 +147,7 @@ public final class BlobService implements BlobStorage {
         _ ->
             exchange.isStored(blob.sha256())
                 ? started
-                : writeReceivedBlob(blob, false)
+                : writeReceivedBlob(blob, /* isUrgent= */ true)
                     .thenRunAsync(() -> exchange.addBlob(blob.sha256(), false), scheduler));
   }
 

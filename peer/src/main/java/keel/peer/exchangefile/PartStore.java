@@ -7,15 +7,21 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import keel.core.MalformedDataException;
 import keel.peer.access.Encodings;
+import keel.storage.StorageException;
+import keel.storage.disk.Disk;
+import keel.storage.disk.DiskFile;
+import keel.storage.file.Failures;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,17 +44,73 @@ public final class PartStore {
   private static final Duration OUTGOING_RETENTION = Duration.ofHours(1);
   private static final Duration INCOMING_RETENTION = Duration.ofDays(120);
 
+  /** The free space that an exchange file leaves for saves. */
+  private static final long SAVE_RESERVE_BYTES = 4 << 20;
+
   private final Path directory;
   private final byte[] fingerprint;
+  private final LongSupplier freeBytes;
 
   public PartStore(Path dataDirectory, byte[] manualFingerprint) {
+    this(dataDirectory, manualFingerprint, dataDirectory.toFile()::getUsableSpace);
+  }
+
+  PartStore(Path dataDirectory, byte[] manualFingerprint, LongSupplier freeBytes) {
     directory = dataDirectory.resolve("exchange");
     fingerprint = manualFingerprint;
+    this.freeBytes = freeBytes;
   }
 
   OutputStream createEnvelope(UUID fileId) throws IOException {
     deleteExpiredFiles();
-    return new BufferedOutputStream(Files.newOutputStream(getEnvelopePath(fileId)));
+    return new BufferedOutputStream(createFile(getEnvelopePath(fileId)), Segment.SIZE);
+  }
+
+  /** Only the owner can read the file, and a full disk is a {@link StorageException}. */
+  private static OutputStream createFile(Path path) {
+    Disk disk = Disk.forDirectory(Objects.requireNonNull(path.getParent()));
+    Failures.run(disk::createDirectory);
+    DiskFile file = Failures.call(() -> disk.createFile(String.valueOf(path.getFileName())));
+    return new OutputStream() {
+      private long position;
+
+      @Override
+      public void write(int value) {
+        write(new byte[] {(byte) value}, 0, 1);
+      }
+
+      @Override
+      public void write(byte[] bytes, int offset, int length) {
+        Failures.run(
+            () -> file.write(position, Arrays.copyOfRange(bytes, offset, offset + length), length));
+        position += length;
+      }
+
+      @Override
+      public void close() throws IOException {
+        file.close();
+      }
+    };
+  }
+
+  private static void writeFile(Path path, byte[] content) throws IOException {
+    try (OutputStream output = createFile(path)) {
+      output.write(content);
+    }
+  }
+
+  /** Refuses an import before it can fill the disk, and discards its segments. */
+  private void requireSpace(UUID fileId, long byteCount) throws IOException {
+    long availableBytes = freeBytes.getAsLong();
+    if (availableBytes < byteCount + SAVE_RESERVE_BYTES) {
+      deleteRecursively(getIncomingPath(fileId));
+      throw new StorageException(
+          StorageException.Code.DISK_FULL,
+          "the disk is too full for the file: it has %d MB free, expected %d MB more. Free some space, and import all its parts again"
+              .formatted(
+                  availableBytes >> 20,
+                  Math.ceilDiv(byteCount + SAVE_RESERVE_BYTES - availableBytes, 1 << 20)));
+    }
   }
 
   void deleteEnvelope(UUID fileId) throws IOException {
@@ -88,10 +150,8 @@ public final class PartStore {
       Segment segment = Segment.decode(bytes, fingerprint);
       if (segment != null) {
         fileId = segment.fileId();
-        Files.write(
-            Files.createDirectories(getIncomingPath(fileId))
-                .resolve(String.valueOf(segment.index())),
-            bytes);
+        requireSpace(fileId, bytes.length);
+        writeFile(getIncomingPath(fileId).resolve(String.valueOf(segment.index())), bytes);
       }
     }
     return fileId;
@@ -104,11 +164,13 @@ public final class PartStore {
   synchronized Path assembleEnvelope(UUID fileId) throws IOException {
     Segment sample = null;
     Set<Long> intactIndexes = new HashSet<>();
+    long byteCount = 0;
     for (Path file : listFiles(getIncomingPath(fileId))) {
       Segment segment = Segment.decode(Files.readAllBytes(file), fingerprint);
       if (segment != null) {
         sample = segment;
         intactIndexes.add(segment.index());
+        byteCount += segment.payload().length;
       }
     }
     if (sample == null) {
@@ -117,12 +179,16 @@ public final class PartStore {
           "no part of the file " + fileId + " has been uploaded");
     }
     requireAllSegments(new Layout(fileId, sample.count(), sample.countPerPart()), intactIndexes);
-    Path envelope = Files.createTempFile(directory, OUTGOING_PREFIX, "");
-    try (OutputStream output = Files.newOutputStream(envelope)) {
+    requireSpace(fileId, 2 * byteCount); // The envelope, and at least as much for its content.
+    Path envelope = getEnvelopePath(UUID.randomUUID());
+    try (OutputStream output = createFile(envelope)) {
       for (long index = 0; index < sample.count(); index++) {
         byte[] bytes = Files.readAllBytes(getIncomingPath(fileId).resolve(String.valueOf(index)));
         output.write(Objects.requireNonNull(Segment.decode(bytes, fingerprint)).payload());
       }
+    } catch (IOException | RuntimeException e) {
+      Files.deleteIfExists(envelope);
+      throw e;
     }
     return envelope;
   }
@@ -150,7 +216,7 @@ public final class PartStore {
   /** Discards the segments of a file that was imported. */
   synchronized void finishImport(UUID fileId) throws IOException {
     deleteRecursively(getIncomingPath(fileId));
-    Files.write(getMarkerPath(fileId), new byte[0]);
+    writeFile(getMarkerPath(fileId), new byte[0]);
   }
 
   /** Keeps {@code report}, unless the stored one is later and has all its edits. */
@@ -159,7 +225,7 @@ public final class PartStore {
     if (stored == null
         || stored.millis() <= report.millis()
         || !report.version().isCoveredBy(stored.version())) {
-      Files.write(getReportPath(deviceKey), Encodings.appendChecksum(report.encode()));
+      writeFile(getReportPath(deviceKey), Encodings.appendChecksum(report.encode()));
     }
   }
 
@@ -189,7 +255,7 @@ public final class PartStore {
   }
 
   private synchronized void deleteExpiredFiles() throws IOException {
-    for (Path file : listFiles(Files.createDirectories(directory))) {
+    for (Path file : listFiles(directory)) {
       String name = file.getFileName().toString();
       Duration age = Duration.ofMillis(System.currentTimeMillis() - file.toFile().lastModified());
       if (name.startsWith(OUTGOING_PREFIX)

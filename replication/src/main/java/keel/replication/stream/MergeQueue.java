@@ -29,6 +29,9 @@ public final class MergeQueue {
 
     final CompletableFuture<Void> removal = new CompletableFuture<>();
 
+    /** Completes with the first failure that makes the queue wait for a retry. */
+    final CompletableFuture<Throwable> firstFailure = new CompletableFuture<>();
+
     /** The merge that the replica runs in the background, once it is started. */
     @Nullable CompletableFuture<Void> merge;
 

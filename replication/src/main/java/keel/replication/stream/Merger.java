@@ -101,6 +101,17 @@ public final class Merger {
     return queue.addEntry(difference, source).removal;
   }
 
+  /**
+   * As {@link #enqueueDifference}, for a user who waits. The result fails as soon as the replica
+   * cannot store a queued difference, although the merge is still retried.
+   */
+  public CompletableFuture<Void> importDifference(Difference difference) {
+    scheduleRound(0);
+    MergeQueue.Entry entry = queue.addEntry(difference, null);
+    var _ = entry.firstFailure.thenAccept(entry.removal::completeExceptionally);
+    return entry.removal;
+  }
+
   /** Returns whether differences wait, or the replica has refused edits. */
   public boolean hasBacklog() {
     return !queue.entries.isEmpty() || isPaused();
@@ -262,6 +273,8 @@ public final class Merger {
         queue.removeFirstEntry();
       }
       onQueueCleared.run();
+    } else if (!(failure instanceof ArchiveUnavailableException)) {
+      List.copyOf(queue.entries).forEach(entry -> entry.firstFailure.complete(failure));
     }
   }
 

@@ -8,6 +8,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
+import keel.core.Difference;
+import keel.core.Edit;
 import keel.replication.Link;
 import keel.replication.ReplicationStatus;
 import keel.replication.wire.MessageType;
@@ -105,6 +107,26 @@ class DeliveryTest {
     cluster.awaitConvergence();
     cluster.awaitHistory();
     assertThat((laptop.replicator.getStatus().sentByteCount() - before) / 4e6).isBetween(1.0, 1.3);
+  }
+
+  @Test
+  void importOnAFullDiskFailsAtOnceAndIsMergedLater() {
+    SimulatedCluster cluster = new SimulatedCluster(1, 2);
+    SimulatedPeer writer = cluster.peers.getFirst();
+    SimulatedPeer importer = cluster.peers.getLast();
+    importer.replicator.setOnline(false);
+    writer.makeEdit(100, 1);
+    importer.replica.isDiskFull = true;
+
+    var result =
+        importer.replicator.importDifference(
+            new Difference.Edits(List.copyOf(writer.replica.edits)));
+    cluster.network.runFor(1000);
+
+    assertThat(result).isCompletedExceptionally();
+    importer.replica.isDiskFull = false;
+    cluster.network.runUntil(
+        () -> importer.replica.edits.size() == writer.replica.edits.size(), 2000);
   }
 
   @Test
@@ -438,7 +460,7 @@ class DeliveryTest {
     SimulatedLink link = new SimulatedLink(peer);
     link.createRemoteEnd(peer);
     byte[] hello = Arrays.copyOf("\0KEELLINK".getBytes(US_ASCII), 10);
-    hello[9] = 5;
+    hello[9] = Edit.FORMAT_VERSION + 1;
     peer.replicator.onLinkOpened(link);
     peer.replicator.onFrameReceived(link, hello);
     assertThat(link.isClosed()).isTrue();
