@@ -60,6 +60,13 @@ final class VerifyCommand implements Callable<Integer> {
     System.out.printf(
         "%s is valid (files: %d, edits: %d, visible nodes: %d)%n",
         data.directory, report.fileCount(), report.editCount(), report.nodeCount());
+    String tail = directory.findLastingLogTail();
+    if (tail != null) {
+      System.err.println(
+          "warning: "
+              + tail
+              + "; after a crash that is an unanswered write, but in a backup or copy saved edits are missing");
+    }
     printPictures(data.directory, report);
     return ExitCode.OK;
   }

@@ -7,9 +7,15 @@ import java.util.UUID;
  *
  * @param secret {@link #SECRET_BYTES} bytes that all peers of the manual share; never modified
  * @param deviceId non-negative and random; differs between data directories
+ * @param logDeviceId the device id in the checksums of the logs, which stays if {@code deviceId} is
+ *     renewed
  */
-public record Manifest(UUID manualId, byte[] secret, int deviceId) {
+public record Manifest(UUID manualId, byte[] secret, int deviceId, int logDeviceId) {
   public static final int SECRET_BYTES = 32;
+
+  public Manifest(UUID manualId, byte[] secret, int deviceId) {
+    this(manualId, secret, deviceId, deviceId);
+  }
 
   /** Omits the secret. */
   @Override

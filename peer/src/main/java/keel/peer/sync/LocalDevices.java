@@ -1,41 +1,34 @@
 package keel.peer.sync;
 
-import java.util.HashSet;
-import java.util.HexFormat;
-import java.util.Set;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.regex.Pattern;
 import keel.core.document.Document;
 import keel.storage.StorageException;
 import keel.storage.directory.DataDirectory;
+import keel.storage.file.DeviceIds;
+import keel.storage.file.DeviceIds.Relation;
 
-/**
- * The device ids under which a directory has run. A backup that is copied over it replaces the id
- * in the manifest, so each id also names an empty marker file, which no copy removes.
- */
+/** The sites whose edits count as unsent until confirmed: those of all {@link DeviceIds}. */
 final class LocalDevices {
-  private static final String PREFIX = "device-";
-  private static final Pattern NAME_PATTERN = Pattern.compile(PREFIX + "[0-9a-f]{8}");
-
   private final DataDirectory directory;
-  private final Set<Integer> deviceIds = new HashSet<>();
+  private final List<String> markerNames;
+  private List<Integer> deviceIds = List.of();
 
   LocalDevices(DataDirectory directory) {
     this.directory = directory;
-    for (String name : directory.listSideFiles(NAME_PATTERN)) {
-      deviceIds.add(HexFormat.fromHexDigits(name.substring(PREFIX.length())));
-    }
+    markerNames = directory.listSideFiles(DeviceIds.MARKER_PATTERN);
   }
 
-  /** Adds {@code deviceId} in memory, and returns whether it is new. */
+  /** Sets the id of the manifest, and returns whether it lacks its marker. */
   boolean addDevice(int deviceId) {
-    return deviceIds.add(deviceId);
+    deviceIds = new DeviceIds(deviceId, markerNames).listIds(Relation.values());
+    return !markerNames.contains(DeviceIds.formatMarkerName(deviceId, Relation.OWN));
   }
 
   /** Blocks, and may be called on any thread. */
   void writeMarker(int deviceId) {
     try {
-      directory.writeSideFile(PREFIX + HexFormat.of().toHexDigits(deviceId), new byte[0]);
+      directory.writeSideFile(DeviceIds.formatMarkerName(deviceId, Relation.OWN), new byte[0]);
     } catch (StorageException ignored) {
       // A peer must run on a full disk. The next start writes the marker.
     }

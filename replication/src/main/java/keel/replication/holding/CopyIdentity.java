@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import keel.core.ByteReader;
+import keel.core.MalformedDataException;
 import keel.replication.wire.StateEnvelope;
 
 /**
@@ -40,6 +41,15 @@ record CopyIdentity(long deviceKey, DirectoryLocation location, List<Long> copyI
     return stored.location.isSameDirectory(location)
         ? new CopyIdentity(deviceKey, location, stored.copyIds)
         : create(deviceKey, location, stored.copyIds);
+  }
+
+  /** Returns false if {@code state} shows that its directory has last run somewhere else. */
+  static boolean mayHaveRunAt(byte[] state, String hostAndPath) {
+    try {
+      return decode(state).location.hostAndPath().equals(hostAndPath);
+    } catch (MalformedDataException e) {
+      return true;
+    }
   }
 
   CopyKey getKey() {

@@ -180,6 +180,11 @@ public final class Holdings {
     return identity;
   }
 
+  /** Returns whether {@code identityState}, of {@link #start}, was stored at another location. */
+  public static boolean isCopiedState(byte[] identityState, String hostAndPath) {
+    return !CopyIdentity.mayHaveRunAt(identityState, hostAndPath);
+  }
+
   /** Yields the reports by device key. A device of which no reachable peer has one is absent. */
   public CompletableFuture<Map<Long, Holding>> findHolders(Id edit) {
     CompletableFuture<Map<Long, Holding>> result = new CompletableFuture<>();

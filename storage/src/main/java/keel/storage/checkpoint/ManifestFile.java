@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * all of them, so a directory holds a whole manual or none, and leftovers are known as such.
  *
  * <p>Layout, in two {@link FileFormat} envelopes: the manual id (two longs, high bits first), the
- * length-prefixed secret, and the device id.
+ * length-prefixed secret, the device id, and that of the logs if it differs.
  */
 public final class ManifestFile {
   private ManifestFile() {}
@@ -37,13 +37,18 @@ public final class ManifestFile {
       return null;
     }
     ByteReader reader = FileFormat.MANIFEST.decodeTwice(name, envelope);
-    return Failures.decode(
-        name,
-        () ->
-            new Manifest(
-                new UUID(reader.readLong(), reader.readLong()),
-                Encodings.readField(reader),
-                reader.readInt(Integer.MAX_VALUE)));
+    return Failures.decode(name, () -> decode(reader));
+  }
+
+  private static Manifest decode(ByteReader reader) {
+    UUID manualId = new UUID(reader.readLong(), reader.readLong());
+    byte[] secret = Encodings.readField(reader);
+    int deviceId = reader.readInt(Integer.MAX_VALUE);
+    return new Manifest(
+        manualId,
+        secret,
+        deviceId,
+        reader.hasRemaining() ? reader.readInt(Integer.MAX_VALUE) : deviceId);
   }
 
   /** Returns the content of the file. */
@@ -53,6 +58,9 @@ public final class ManifestFile {
     writer.writeLong(manifest.manualId().getLeastSignificantBits());
     Encodings.writeField(writer, manifest.secret());
     writer.writeVarint(manifest.deviceId());
+    if (manifest.logDeviceId() != manifest.deviceId()) {
+      writer.writeVarint(manifest.logDeviceId());
+    }
     return FileFormat.MANIFEST.encodeTwice(writer.toByteArray());
   }
 

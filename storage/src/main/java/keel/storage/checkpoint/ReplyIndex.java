@@ -39,15 +39,16 @@ public final class ReplyIndex {
 
   private static final byte[] NO_INVERSES = {};
 
-  private final long salt;
+  /** The device ids whose keys are valid here. The first salts the new replies. */
+  private final List<Integer> salts;
 
   private final Long2ObjectOpenHashMap<NodeRecord> recentReplies = new Long2ObjectOpenHashMap<>();
 
   /** The highest time of {@link #recentReplies}, below which no further one is added. */
   private long latestMillis;
 
-  public ReplyIndex(long salt) {
-    this.salt = salt;
+  public ReplyIndex(List<Integer> salts) {
+    this.salts = List.copyOf(salts);
   }
 
   public static byte[] encodeReply(
@@ -78,8 +79,9 @@ public final class ReplyIndex {
   /** As {@link #addReply}, but another edit that answers the key goes on doing so. */
   public void addUnlessAnswered(byte[] encoded, List<RecordTable> tables) {
     Reply reply = decodeReply(encoded);
-    Id answer = findEdit(hashKey(reply.key()), tables);
-    if (!reply.key().isEmpty() && (answer == null || answer.equals(reply.receipt().edit()))) {
+    EditReceipt answer = findReceipt(reply.key(), tables);
+    if (!reply.key().isEmpty()
+        && (answer == null || answer.edit().equals(reply.receipt().edit()))) {
       addReply(encoded);
     } else {
       addInverses(reply);
@@ -89,7 +91,8 @@ public final class ReplyIndex {
   private void addInverses(Reply reply) {
     if (reply.inverses().length > 0) {
       addRecord(
-          hashEdit(reply.receipt().edit()), encodeInverses(reply, advanceTime(reply.timeMillis())));
+          hashEdit(salts.getFirst(), reply.receipt().edit()),
+          encodeInverses(reply, advanceTime(reply.timeMillis())));
     }
   }
 
@@ -105,10 +108,13 @@ public final class ReplyIndex {
   }
 
   public @Nullable EditReceipt findReceipt(String key, List<RecordTable> tables) {
-    Reply reply = findReply(hashKey(key), tables);
-    return reply != null && (reply.key().isEmpty() || reply.key().equals(key))
-        ? reply.receipt()
-        : null;
+    for (int salt : salts) {
+      Reply reply = findReply(hashKey(salt, key), tables);
+      if (reply != null && (reply.key().isEmpty() || reply.key().equals(key))) {
+        return reply.receipt();
+      }
+    }
+    return null;
   }
 
   /** Returns the edit that answers the key with {@code requestHash}, or null. */
@@ -127,8 +133,13 @@ public final class ReplyIndex {
 
   /** Implements {@link keel.core.edit.context.UndoHistory.Store}. */
   public byte @Nullable [] findInverses(Id edit, List<RecordTable> tables) {
-    Reply reply = findReply(hashEdit(edit), tables);
-    return reply != null && reply.receipt().edit().equals(edit) ? reply.inverses() : null;
+    for (int salt : salts) {
+      Reply reply = findReply(hashEdit(salt, edit), tables);
+      if (reply != null && reply.receipt().edit().equals(edit)) {
+        return reply.inverses();
+      }
+    }
+    return null;
   }
 
   public static EditReceipt decodeReceipt(byte[] reply) {
@@ -200,12 +211,16 @@ public final class ReplyIndex {
     return null;
   }
 
-  private long hashEdit(Id edit) {
+  private static long hashEdit(long salt, Id edit) {
     return Math.max(1, Hashes.combine(Hashes.combine(salt, edit.site()), edit.counter()) >>> 1);
   }
 
   /** Returns the {@link Edit#getRequestHash request hash} of {@code key} on this device. */
   public long hashKey(String key) {
+    return hashKey(salts.getFirst(), key);
+  }
+
+  private static long hashKey(long salt, String key) {
     long hash = salt;
     for (byte next : key.getBytes(StandardCharsets.UTF_8)) {
       hash = Hashes.combine(hash, next);

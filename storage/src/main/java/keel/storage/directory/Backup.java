@@ -25,6 +25,7 @@ import keel.storage.file.FileNames;
 import keel.storage.log.LogContent;
 import keel.storage.log.LogFormat;
 import keel.storage.log.LogMirror;
+import keel.storage.recovery.BackupMarker;
 import keel.storage.recovery.LogRestorer;
 import keel.storage.recovery.OrphanFiles;
 import keel.storage.recovery.Recovery;
@@ -112,6 +113,10 @@ final class Backup {
       if (!recovery.history().listUncomposedGaps().isEmpty()) {
         new TableMirrors(target).writeMissingFiles(recovery.checkpoint().store().listTables());
       }
+      String markerName = BackupMarker.formatName(recovery.document().getVersion());
+      if (contents.put(markerName, new byte[0]) == null) {
+        DiskFiles.writeFile(target, markerName, new byte[0]);
+      }
       DiskFiles.commitRename(target, FileNames.PENDING_MANIFEST, FileNames.MANIFEST);
       return report;
     } catch (IOException | RuntimeException e) {
@@ -161,7 +166,7 @@ final class Backup {
   private boolean trySnapshot() throws IOException {
     byte[] checkpoint = DiskFiles.readFile(source, FileNames.CHECKPOINT);
     List<String> names = listCopiedNames();
-    OrphanFiles.checkAbsent(source, sourceManifest.deviceId());
+    OrphanFiles.checkAbsent(source, sourceManifest.logDeviceId());
     // Newest first: a log that has a successor is sealed by the time that it is read.
     for (String name : names.reversed()) {
       FileNames.Numbered file = FileNames.parse(name);
@@ -172,12 +177,13 @@ final class Backup {
         contents.put(name, log);
         // Without a mirror, a log that is truncated later would look like a torn write.
         contents.put(
-            LogMirror.formatName(new LogFormat(targetManifest.deviceId(), file.number()), 0), log);
+            LogMirror.formatName(new LogFormat(targetManifest.logDeviceId(), file.number()), 0),
+            log);
       } else {
         openFiles.put(name, source.openFile(name, false));
       }
     }
-    new LogRestorer(source, sourceManifest.deviceId()).checkLogsComplete();
+    new LogRestorer(source, sourceManifest.logDeviceId()).checkLogsComplete();
     contents.put(FileNames.CHECKPOINT, checkpoint);
     return names.equals(listCopiedNames())
         && Arrays.equals(checkpoint, DiskFiles.readFile(source, FileNames.CHECKPOINT));
@@ -190,6 +196,7 @@ final class Backup {
             name ->
                 isCopiedKind(FileNames.parse(name))
                     || salvageNames.contains(name)
+                    || BackupMarker.isMarkerName(name)
                     || sideFileNames.contains(name))
         .toList();
   }
@@ -205,8 +212,8 @@ final class Backup {
 
   /** Returns the valid prefix of a log, with the checksums of the target's device id. */
   private byte[] convertLog(long sequence) throws IOException {
-    LogFormat sourceFormat = new LogFormat(sourceManifest.deviceId(), sequence);
-    LogFormat targetFormat = new LogFormat(targetManifest.deviceId(), sequence);
+    LogFormat sourceFormat = new LogFormat(sourceManifest.logDeviceId(), sequence);
+    LogFormat targetFormat = new LogFormat(targetManifest.logDeviceId(), sequence);
     byte[] bytes = DiskFiles.readFile(source, sourceFormat.getFileName());
     LogContent log = LogContent.parse(bytes, sourceFormat);
     int end = Math.toIntExact(log.endOffset()) + (log.isSealed() ? LogFormat.END_BYTES : 0);

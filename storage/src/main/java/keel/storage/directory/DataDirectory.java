@@ -38,6 +38,7 @@ import keel.storage.checkpoint.Checkpoint;
 import keel.storage.checkpoint.CheckpointWriter;
 import keel.storage.checkpoint.ManifestFile;
 import keel.storage.disk.Disk;
+import keel.storage.file.DeviceIds;
 import keel.storage.file.DiskFiles;
 import keel.storage.file.Failures;
 import keel.storage.file.FileNames;
@@ -46,6 +47,7 @@ import keel.storage.file.Quarantine;
 import keel.storage.file.RepairRequest;
 import keel.storage.migration.MigratedView;
 import keel.storage.migration.Migration;
+import keel.storage.recovery.BackupMarker;
 import keel.storage.recovery.LogRestorer;
 import keel.storage.recovery.LogTail;
 import keel.storage.recovery.OrphanFiles;
@@ -194,9 +196,9 @@ public final class DataDirectory {
     try {
       checkOrderOfEarlierRelease();
       Migration.migrateFiles(disk);
-      OrphanFiles.checkAbsent(disk, manifest.deviceId());
+      OrphanFiles.checkAbsent(disk, manifest.logDeviceId());
       MonitoredDisk monitored = new MonitoredDisk(disk);
-      new LogRestorer(monitored, manifest.deviceId())
+      new LogRestorer(monitored, manifest.logDeviceId())
           .restoreLogs(() -> Checkpoint.read(monitored, _ -> List.of()).firstLog());
       Recovery recovery = Recovery.read(monitored, manifest, environment.random());
       LogTail tail = new LogTail(monitored);
@@ -205,9 +207,14 @@ public final class DataDirectory {
       }
       recovery.checkHistoryComplete(monitored);
       tail.quarantineDiscardedBytes(recovery.logs().getLast());
+      // Salvaged edits are not counted yet, and their repair has noted any loss.
+      new BackupMarker(disk)
+          .deleteAfterCheck(
+              SalvageFile.listNames(disk).isEmpty() ? recovery.document().getVersion() : null);
       DurableReplica replica =
           new DurableReplica(monitored, lock, environment, recovery, new AtomicLong());
       replica.requireSalvagedEdits();
+
       return replica;
     } catch (IOException | RuntimeException e) {
       DiskFiles.closeQuietly(lock);
@@ -248,8 +255,16 @@ public final class DataDirectory {
    * write in progress, but in a backup it is damage.
    */
   public void checkLogTails() {
-    int deviceId = requireManifest().deviceId();
+    int deviceId = requireManifest().logDeviceId();
     Failures.run(() -> new LogTail(view).checkAbsent(deviceId));
+  }
+
+  /** Returns the message of {@link #checkLogTails} unless it is a write in progress, or null. */
+  public @Nullable String findLastingLogTail() {
+    String problem = Failures.findDamage(this::checkLogTails);
+    return problem != null && problem.equals(Failures.findDamage(this::checkLogTails))
+        ? problem
+        : null;
   }
 
   /**
@@ -267,6 +282,7 @@ public final class DataDirectory {
     for (String name : Failures.call(disk::listFiles)) {
       if (FileNames.isReserved(name)
           || SalvageFile.isSalvageName(name)
+          || BackupMarker.isMarkerName(name)
           || sideFileNames.contains(name)) {
         Failures.run(() -> DiskFiles.writeFile(target.disk, name, DiskFiles.readFile(disk, name)));
       }
@@ -291,6 +307,43 @@ public final class DataDirectory {
           afterLock.run();
           Migration.migrateFiles(disk);
           new Repair(disk).discardManual();
+          return true;
+        });
+  }
+
+  /**
+   * Gives the manual of a stopped peer, if there is one, a new device id.
+   *
+   * @param isCopy whether the earlier id, with its idempotency keys, stays with another directory
+   */
+  public void renewDeviceId(boolean isCopy) {
+    if (Failures.findDamage(
+            () -> {
+              checkOrderOfEarlierRelease();
+              var _ = readManifest();
+            })
+        != null) {
+      repairFiles();
+    }
+    callLocked(
+        false,
+        () -> {
+          Migration.migrateFiles(disk);
+          String name = readManifest() != null ? FileNames.MANIFEST : FileNames.PENDING_MANIFEST;
+          Manifest previous = ManifestFile.read(disk, name);
+          if (previous != null) {
+            new DeviceIds(previous.deviceId(), disk.listFiles())
+                .retireOwnIds(
+                    disk, isCopy ? DeviceIds.Relation.ORIGINAL : DeviceIds.Relation.RETIRED);
+            Manifest renewed =
+                new Manifest(
+                    previous.manualId(),
+                    previous.secret(),
+                    new SecureRandom().nextInt(Integer.MAX_VALUE),
+                    previous.logDeviceId());
+            DiskFiles.replaceFile(disk, name, ManifestFile.encode(renewed));
+            disk.syncDirectory();
+          }
           return true;
         });
   }
@@ -356,9 +409,10 @@ public final class DataDirectory {
     return callLocked(
         true,
         () -> {
-          OrphanFiles.checkAbsent(view, manifest.deviceId());
+          OrphanFiles.checkAbsent(view, manifest.logDeviceId());
           Recovery recovery = Recovery.read(view, manifest, new SplittableRandom());
-          new LogRestorer(view, manifest.deviceId()).checkLogsComplete();
+          new LogRestorer(view, manifest.logDeviceId()).checkLogsComplete();
+          new BackupMarker(view).checkComplete(recovery.document().getVersion());
           return createStoredManual(recovery);
         });
   }
@@ -398,7 +452,8 @@ public final class DataDirectory {
 
   /** See {@link LogRestorer#listDamagedMirrors}. */
   public List<String> verifyMirrors() {
-    return Failures.call(new LogRestorer(view, requireManifest().deviceId())::listDamagedMirrors);
+    return Failures.call(
+        new LogRestorer(view, requireManifest().logDeviceId())::listDamagedMirrors);
   }
 
   /**

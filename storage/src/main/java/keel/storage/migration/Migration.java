@@ -64,7 +64,7 @@ public final class Migration {
     }
     byte[] bytes = DiskFiles.readFile(view, log.toString());
     LogFormat format =
-        new LogFormat(manifest.deviceId(), log.number()).findFormatOfOtherDevice(bytes);
+        new LogFormat(manifest.logDeviceId(), log.number()).findFormatOfOtherDevice(bytes);
     if (format != null) {
       DiskFiles.replaceFile(disk, LogMirror.formatName(format, 0), bytes);
       disk.syncDirectory();

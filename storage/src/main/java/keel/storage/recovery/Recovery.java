@@ -95,7 +95,7 @@ public record Recovery(
       }
     }
     for (long sequence : logSequences.headSet(checkpoint.firstLog())) {
-      LogFormat format = new LogFormat(manifest.deviceId(), sequence);
+      LogFormat format = new LogFormat(manifest.logDeviceId(), sequence);
       EditSegment.Position position = new EditSegment.Position(sequence, 0);
       if (archived.stream().anyMatch(segment -> segment.includes(position))) {
         garbage.add(format.getFileName());
@@ -194,7 +194,7 @@ public record Recovery(
   private static List<LogContent> readLogs(
       Disk disk, Manifest manifest, long firstLog, TreeSet<Long> sequences, List<String> garbage)
       throws IOException {
-    LogFormat format = new LogFormat(manifest.deviceId(), firstLog);
+    LogFormat format = new LogFormat(manifest.logDeviceId(), firstLog);
     LogContent last = LogContent.read(disk, format);
     if (last.endOffset() == 0) {
       throw LogContent.createCorrupt(format, 0);
@@ -202,7 +202,7 @@ public record Recovery(
     List<LogContent> logs = new ArrayList<>(List.of(last));
     boolean isContiguous = true;
     for (long sequence : sequences.tailSet(firstLog, false)) {
-      LogFormat nextFormat = new LogFormat(manifest.deviceId(), sequence);
+      LogFormat nextFormat = new LogFormat(manifest.logDeviceId(), sequence);
       LogContent next = LogContent.read(disk, nextFormat);
       isContiguous &= last.isSealed() && sequence == format.sequence() + 1 && next.endOffset() > 0;
       if (isContiguous) {

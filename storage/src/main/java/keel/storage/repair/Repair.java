@@ -19,6 +19,7 @@ import keel.storage.checkpoint.ManifestFile;
 import keel.storage.checkpoint.ReplyIndex;
 import keel.storage.composition.KeptCompositions;
 import keel.storage.disk.Disk;
+import keel.storage.file.DeviceIds;
 import keel.storage.file.DiskFiles;
 import keel.storage.file.Failures;
 import keel.storage.file.FileFormat;
@@ -148,13 +149,13 @@ public final class Repair {
     }
     Version version = checkpoint == null ? null : checkpoint.readVersion();
     long firstLog = checkpoint == null ? findFirstUnarchivedLog() : checkpoint.firstLog();
-    new LogRestorer(disk, manifest.deviceId()).restoreLogs(() -> firstLog);
+    new LogRestorer(disk, manifest.logDeviceId()).restoreLogs(() -> firstLog);
 
     List<RecordTable> replyTables = checkpoint == null ? List.of() : checkpoint.replyTables();
     ArchiveRepair archive =
         new ArchiveRepair(
             disk,
-            manifest.deviceId(),
+            manifest.logDeviceId(),
             firstLog,
             checkpoint == null ? List.of() : checkpoint.gaps(),
             version);
@@ -179,7 +180,7 @@ public final class Repair {
               + " new directory, and copy the salvage- files there before you start it");
     }
     if (store == null || isDiscarding) {
-      LogSalvage logs = new LogSalvage(disk, manifest.deviceId(), firstLog, version);
+      LogSalvage logs = new LogSalvage(disk, manifest.logDeviceId(), firstLog, version);
       prepareRejoin(manifest, archive, logs, replyTables, store);
       return;
     }
@@ -214,11 +215,12 @@ public final class Repair {
   private void salvageKeyedEdits(Manifest manifest, ArchiveRepair archive, TableStore store)
       throws IOException {
     Document document = Document.open(store, 0, new SplittableRandom(0));
+    DeviceIds deviceIds = new DeviceIds(manifest.deviceId(), disk.listFiles());
     Predicate<Step> isOwnKeyedEdit =
         step ->
             step instanceof Salvaged(Edit edit)
                 && edit.getRequestHash() > 0
-                && document.isSiteOfDevice(edit.site(), manifest.deviceId());
+                && deviceIds.hasSite(document, edit.site(), DeviceIds.Relation.OWN);
     SalvageWriter salvage = new SalvageWriter(disk, manifest.manualId());
     salvage.addSteps(List.of(new Barrier(document.getVersion())));
     archive.forEachBlock(steps -> salvage.addSteps(steps.stream().filter(isOwnKeyedEdit).toList()));
@@ -298,7 +300,7 @@ public final class Repair {
     quarantine.addNote(
         problem + "; intact edits are salvaged, and a damaged one is lost unless a peer has it");
     Version version = Checkpoint.read(disk, _ -> List.of()).readVersion();
-    LogSalvage logs = new LogSalvage(disk, manifest.deviceId(), firstLog, version);
+    LogSalvage logs = new LogSalvage(disk, manifest.logDeviceId(), firstLog, version);
     List<Step> steps = new ArrayList<>(logs.listSteps());
     steps.addFirst(new Barrier(version));
     new SalvageFile(manifest.manualId(), logs.listReplies(), steps).write(disk);

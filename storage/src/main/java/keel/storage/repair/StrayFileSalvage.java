@@ -54,7 +54,7 @@ record StrayFileSalvage(Disk disk, Manifest manifest) {
         return;
       }
       Map<FileNames.Numbered, Checkpoint> copies = readIntactCopies();
-      if (OrphanFiles.findFiles(disk, manifest.deviceId(), checkpoints.getFirst()).isEmpty()
+      if (OrphanFiles.findFiles(disk, manifest.logDeviceId(), checkpoints.getFirst()).isEmpty()
           && (copies.isEmpty() || hasAllTables())) {
         return;
       }
@@ -71,7 +71,8 @@ record StrayFileSalvage(Disk disk, Manifest manifest) {
       Checkpoint checkpoint = restoreLatestCheckpoint(checkpoints.getFirst(), copies);
       checkpoints.addAll(copies.values());
       checkpoints.removeIf(other -> other.store().liveTables().isEmpty());
-      List<FileNames.Numbered> files = OrphanFiles.listFiles(disk, manifest.deviceId(), checkpoint);
+      List<FileNames.Numbered> files =
+          OrphanFiles.listFiles(disk, manifest.logDeviceId(), checkpoint);
       writeSalvageFiles(files, checkpoint, checkpoints);
       new StrayHistory(disk, manifest, checkpoint, checkpoints).salvageFiles(files);
       keepDamagedTables(checkpoint, quarantine);
@@ -226,7 +227,7 @@ record StrayFileSalvage(Disk disk, Manifest manifest) {
         addLossNote(Failures.findDamage(salvageSegment));
       } else if (file.kind() != FileNames.Kind.CHECKPOINT_COPY) {
         if (file.kind() == FileNames.Kind.MIRROR && file.number() >= latest.firstLog()) {
-          new LogTail(disk).quarantineUnrestorableRecord(file, manifest.deviceId());
+          new LogTail(disk).quarantineUnrestorableRecord(file, manifest.logDeviceId());
         }
         LogSalvage log = readLog(file);
         List<Step> steps = new ArrayList<>(log.listStepsAfterBarrier());
@@ -322,6 +323,7 @@ record StrayFileSalvage(Disk disk, Manifest manifest) {
 
   private LogSalvage readLog(FileNames.Numbered file) throws IOException {
     return new LogSalvage(
-        DiskFiles.readFile(disk, file.toString()), LogMirror.getFormat(file, manifest.deviceId()));
+        DiskFiles.readFile(disk, file.toString()),
+        LogMirror.getFormat(file, manifest.logDeviceId()));
   }
 }

@@ -83,7 +83,7 @@ final class StrayHistory {
     LogSalvage log =
         new LogSalvage(
             DiskFiles.readFile(disk, file.toString()),
-            LogMirror.getFormat(file, manifest.deviceId()));
+            LogMirror.getFormat(file, manifest.logDeviceId()));
     SiteRanges predecessors = versionsByDigest.get(log.getStartDigest());
     if (predecessors == null) {
       return;

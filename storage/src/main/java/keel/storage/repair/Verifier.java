@@ -28,6 +28,7 @@ import keel.storage.checkpoint.Checkpoint;
 import keel.storage.disk.Disk;
 import keel.storage.file.Failures;
 import keel.storage.file.FileNames;
+import keel.storage.recovery.BackupMarker;
 import keel.storage.recovery.LogRestorer;
 import keel.storage.recovery.OrphanFiles;
 import keel.storage.recovery.Recovery;
@@ -66,9 +67,10 @@ public final class Verifier {
     fileCount = 2;
     runCheck(
         () -> {
-          OrphanFiles.checkAbsent(disk, manifest.deviceId());
+          OrphanFiles.checkAbsent(disk, manifest.logDeviceId());
           Recovery recovery = Recovery.read(disk, manifest, new SplittableRandom(0));
-          new LogRestorer(disk, manifest.deviceId()).checkLogsComplete();
+          new LogRestorer(disk, manifest.logDeviceId()).checkLogsComplete();
+          runCheck(() -> new BackupMarker(disk).checkComplete(recovery.document().getVersion()));
           fileCount++;
           // First, because a running peer deletes logs, while mapped tables stay readable.
           checkHistory(recovery);

@@ -36,6 +36,8 @@ import keel.storage.archive.EditHistory;
 import keel.storage.archive.HistoryReader;
 import keel.storage.checkpoint.Checkpoint;
 import keel.storage.checkpoint.ReplyIndex;
+import keel.storage.file.DeviceIds;
+import keel.storage.file.DeviceIds.Relation;
 import keel.storage.file.DiskFiles;
 import keel.storage.file.Failures;
 import keel.storage.file.MonitoredDisk;
@@ -64,6 +66,7 @@ public final class DurableReplica implements Replica {
   private final Closeable lock;
   private final StorageEnvironment environment;
   private final Manifest manifest;
+  private final DeviceIds deviceIds;
   private final WriteAheadLog log;
   private final EditHistory history;
   private final ReplyIndex replies;
@@ -104,7 +107,8 @@ public final class DurableReplica implements Replica {
     manifest = recovery.manifest();
     document = recovery.document();
     history = recovery.history();
-    replies = new ReplyIndex(manifest.deviceId());
+    deviceIds = new DeviceIds(manifest.deviceId(), disk.listFiles());
+    replies = new ReplyIndex(deviceIds.listIds(Relation.OWN, Relation.RETIRED));
     commits = new CommitQueue(() -> getDocument().getVersion());
     fileNumbers.accumulateAndGet(recovery.lastFileNumber(), Math::max);
     recovery.prepareForWriting(disk);
@@ -127,7 +131,7 @@ public final class DurableReplica implements Replica {
     compositions = new CompositionAppender(this, environment, log, history, appender);
     document.getUndoHistory().setStore(appender::findInverses);
     for (LogContent content : recovery.logs()) {
-      content.replies().forEach(replies::addReply);
+      content.replies().stream().filter(this::isOwnReply).forEach(replies::addReply);
       if (content.composition() != null) {
         appender.countComposition(content.composition());
       }
@@ -162,6 +166,17 @@ public final class DurableReplica implements Replica {
   /** Restores the idempotency keys of those of {@code edits} that this device has made. */
   void restoreKeys(List<Edit> edits) {
     returnedEdits.examineEdits(edits);
+  }
+
+  /** Returns whether this directory has made the edits of {@code site}, under any device id. */
+  boolean isOwnSite(long site) {
+    return deviceIds.hasSite(document, site, Relation.OWN);
+  }
+
+  /** Returns false for a reply that came with the files of the directory that this is a copy of. */
+  boolean isOwnReply(byte[] reply) {
+    return !deviceIds.hasSite(
+        document, ReplyIndex.decodeReceipt(reply).edit().site(), Relation.ORIGINAL);
   }
 
   SalvageQueue getSalvage() {

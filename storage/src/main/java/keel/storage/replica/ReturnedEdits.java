@@ -83,7 +83,7 @@ final class ReturnedEdits implements ReplicaListener {
   }
 
   private boolean isRecentOwnEdit(long site, long wallClockMillis) {
-    return replica.getDocument().isSiteOfDevice(site, replica.getManifest().deviceId())
+    return replica.isOwnSite(site)
         && wallClockMillis >= environment.clock().millis() - ReplyIndex.RETENTION_MILLIS;
   }
 

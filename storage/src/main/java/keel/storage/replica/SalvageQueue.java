@@ -54,7 +54,7 @@ final class SalvageQueue {
   private final List<byte[]> waitingReplies = new ArrayList<>();
 
   /** By idempotency key, the receipts of the edits that were still to be applied at the start. */
-  private final ReplyIndex waitingReceipts = new ReplyIndex(0);
+  private final ReplyIndex waitingReceipts = new ReplyIndex(List.of(0));
 
   /** For each file, the steps that have not been passed. */
   private final Map<String, List<Step>> remainingSteps = new LinkedHashMap<>();
@@ -96,7 +96,7 @@ final class SalvageQueue {
             predecessorsByName.put(name, file.collectPredecessors().toEditRange().to());
           }
           fileNames.add(name);
-          waitingReplies.addAll(file.replies());
+          file.replies().stream().filter(replica::isOwnReply).forEach(waitingReplies::add);
           for (Step step : file.steps()) {
             if (step instanceof Salvaged(Edit edit) && !isMissingEdit(step)) {
               returnedEdits.examineEdits(List.of(edit));

@@ -6,7 +6,6 @@ import keel.core.Edit;
 import keel.core.Id;
 import keel.core.Operation;
 import keel.core.document.Document;
-import keel.storage.Replica;
 import keel.storage.StorageException;
 import keel.storage.StoredHistory;
 import keel.storage.checkpoint.ReplyIndex;
@@ -22,12 +21,12 @@ record UndoPlanner(StoredHistory history, List<Id> undoneIds, List<Id> idsWithou
   /**
    * Returns null unless all {@code operations} undo edits of this device, and one lacks inverses.
    */
-  static @Nullable UndoPlanner createIfNeeded(Replica replica, List<Operation> operations) {
+  static @Nullable UndoPlanner createIfNeeded(DurableReplica replica, List<Operation> operations) {
     Document document = replica.getDocument();
     for (Operation operation : operations) {
       if (!(operation instanceof Operation.Undo(Id id)
           && document.getVersion().contains(id)
-          && document.isSiteOfDevice(id.site(), replica.getManifest().deviceId()))) {
+          && replica.isOwnSite(id.site()))) {
         return null;
       }
     }

@@ -3,6 +3,7 @@ package keel.peer.api.admin;
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import keel.core.Id;
 import keel.core.InvalidOperationException;
@@ -13,6 +14,7 @@ import keel.peer.access.Device;
 import keel.peer.api.context.ApiContext;
 import keel.peer.http.Exchange;
 import keel.peer.http.Handler;
+import keel.replication.ReplicationStatus;
 import keel.replication.holding.Holding;
 
 /** {@code GET /edits/{id}/holders}: the devices that hold an edit, and those that may not. */
@@ -42,22 +44,26 @@ public final class HolderResource implements Handler {
   private Map<Long, Holding> addIssuer(Id edit, Map<Long, Holding> reports) {
     Document document = context.replica().getDocument();
     Map<Long, Holding> result = new HashMap<>(reports);
-    for (Release release : document.getReleases().listAll()) {
-      if (release.id().equals(edit)) {
+    List<Long> issuerKeys =
         context.network().listMembers().stream()
             .filter(member -> document.isSiteOfDevice(edit.site(), member.deviceId()))
-            .map(
-                member -> new Holding(member.deviceKey(), false, true, false, release.timeMillis()))
-            .forEach(
-                receipt ->
-                    result.merge(
-                        receipt.deviceKey(),
-                        receipt,
-                        // A release does not tell which copy of a directory issued it.
-                        (report, _) ->
-                            report.copyCount() > 1
-                                ? report
-                                : Holding.selectReport(report, receipt)));
+            .map(ReplicationStatus.Member::deviceKey)
+            .distinct()
+            .toList();
+    // Earlier releases let a copy with a key of its own keep the device id of its original.
+    if (issuerKeys.size() != 1
+        || document.isSiteOfDevice(edit.site(), context.replica().getManifest().deviceId())) {
+      return result;
+    }
+    for (Release release : document.getReleases().listAll()) {
+      if (release.id().equals(edit)) {
+        Holding receipt =
+            new Holding(issuerKeys.getFirst(), false, true, false, release.timeMillis());
+        // A release does not tell which copy of a directory issued it.
+        result.merge(
+            receipt.deviceKey(),
+            receipt,
+            (report, _) -> report.copyCount() > 1 ? report : Holding.selectReport(report, receipt));
       }
     }
     return result;
