@@ -87,6 +87,24 @@ class ReviewHistoryGapTest {
   }
 
   @Test
+  void gapHidesOnlyTheVersionsOfTheNodesThatItAffects() throws Exception {
+    JsonNode history = peer.sendGet("/nodes/" + unaffectedNode + "/history").getJson();
+    assertThat(history.get("complete").asBoolean()).isTrue();
+    assertThat(history.get("items")).hasSize(2);
+    assertThat(
+            peer.sendGet("/nodes/" + affectedNode + "/history")
+                .getJson()
+                .get("complete")
+                .asBoolean())
+        .isFalse();
+
+    peer.sendPost(
+            "/nodes/" + unaffectedNode + "/revert", "{'edit':" + history.at("/items/1/edit") + "}")
+        .getJson();
+    assertThat(peer.getNode(unaffectedNode).path("attributes")).isEmpty();
+  }
+
+  @Test
   void filterIsPreviewedAsIncompleteAndNotReverted() throws Exception {
     JsonNode preview = peer.sendPost("/reverts/preview", "{'by':'Ben'}").getJson();
     assertThat(preview.get("complete").asBoolean()).isFalse();

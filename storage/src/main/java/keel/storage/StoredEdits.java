@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import keel.core.Difference;
 import keel.core.Edit;
 import keel.core.Id;
 import keel.core.Version;
@@ -60,4 +61,17 @@ public interface StoredEdits {
    * @throws StorageException with {@code HISTORY_UNAVAILABLE} if one of them is not stored
    */
   void forEachEdit(Version from, Version to, Consumer<Edit> consumer);
+
+  /**
+   * Returns whether each edit that is in {@code to} and not in {@code from} is stored, or is in a
+   * received composition that ends within {@code to}.
+   */
+  default boolean hasDifferences(Version from, Version to) {
+    return hasEdits(from, to);
+  }
+
+  /** As {@link #forEachEdit}, with compositions in place of gaps; see {@link #hasDifferences}. */
+  default void forEachDifference(Version from, Version to, Consumer<Difference> consumer) {
+    forEachEdit(from, to, edit -> consumer.accept(new Difference.Edits(List.of(edit))));
+  }
 }

@@ -2,6 +2,7 @@ package keel.storage;
 
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Consumer;
 import keel.core.Edit;
 import keel.core.FixedVersion;
 import keel.core.Id;
@@ -31,6 +32,18 @@ public record StoredHistory(DocumentSnapshot snapshot, StoredEdits edits) {
   /** The changes of a node that a gap affects have the kind {@code UNKNOWN}. */
   public ChangeHistory readChanges(Collection<Id> nodes) {
     return snapshot.readChangeHistory(nodes, edits.createEditReader(), !isComplete());
+  }
+
+  /**
+   * Reports the edits of {@code sources} from which {@code node} is replayed: all of them if no gap
+   * affects it, or else those after the last gap.
+   */
+  public void forEachEditOfNode(Id node, List<Id> sources, Consumer<Edit> consumer) {
+    if (listReplayableNodes(List.of(node)).isEmpty()) {
+      edits.forEachEditOfNodes(sources, consumer);
+    } else {
+      edits.forEachEditAcrossGaps(sources, consumer);
+    }
   }
 
   /**

@@ -60,6 +60,10 @@ public final class NodeHistory {
             node.isUndonePart() ? List.of() : NodeText.of(current, node).listSlices(), replayed);
   }
 
+  public Id getNodeId() {
+    return sites.unpack(currentNode.id);
+  }
+
   /** Returns the nodes whose edits {@link #applyEdit} needs. */
   public List<Id> listSourceNodes() {
     return replay.listSourceNodes();

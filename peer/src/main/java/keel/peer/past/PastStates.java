@@ -43,7 +43,9 @@ public final class PastStates extends StateReader {
   /** Below the read timeout of the command line. The build continues after it. */
   private static final int BUILD_TIMEOUT_SECONDS = 50;
 
-  /** While the history has gaps, a release is attempted once in this many maintenance calls. */
+  /**
+   * While the history has gaps, a release is attempted again once in this many maintenance calls.
+   */
   private static final int GAP_RETRY_INTERVAL = 30;
 
   private static final int MAX_RETRY_DELAY_SECONDS = 600;
@@ -52,6 +54,9 @@ public final class PastStates extends StateReader {
 
   /** The first check follows a start by this time too, so that it delays no catch-up. */
   private static final int PERIODIC_STATE_INTERVAL_SECONDS = 10 * 60;
+
+  /** A gap of this age may be permanent, so a state beyond it is stored. */
+  private static final int LASTING_GAP_SECONDS = 60;
 
   /** A periodic state takes at most this share of the free space. */
   private static final double MAX_FREE_SPACE_SHARE = 0.1;
@@ -92,6 +97,8 @@ public final class PastStates extends StateReader {
   private int skippedMaintenanceCount;
   private int secondsUntilScrub;
   private int maintenanceCount;
+  private int gapSeconds;
+  private final Set<Id> attemptedReleases = new HashSet<>();
   private int secondsSinceFailure;
   private int retryDelaySeconds = 1;
 
@@ -148,7 +155,9 @@ public final class PastStates extends StateReader {
       secondsUntilScrub = SCRUB_INTERVAL_SECONDS;
       startScrub(captureHistory());
     }
-    if (++maintenanceCount % PERIODIC_STATE_INTERVAL_SECONDS == 0 && replica.hasHistory()) {
+    gapSeconds = replica.hasHistory() ? 0 : gapSeconds + 1;
+    if ((++maintenanceCount % PERIODIC_STATE_INTERVAL_SECONDS == 0 && replica.hasHistory())
+        || gapSeconds % PERIODIC_STATE_INTERVAL_SECONDS == LASTING_GAP_SECONDS) {
       startPeriodicState(captureHistory());
     }
     long digest = replica.getDocument().getVersion().getDigest();
@@ -170,7 +179,11 @@ public final class PastStates extends StateReader {
       settledDigest = digest;
       hasScannedOldReleases = scansOldReleases;
       retryDelaySeconds = 1;
-    } else if (replica.hasHistory() || ++skippedMaintenanceCount % GAP_RETRY_INTERVAL == 0) {
+    } else if (
+    // The next checkpoint may pass a new release, and be the last state that leads to it.
+    attemptedReleases.addAll(releases.stream().map(Release::id).toList())
+        || replica.hasHistory()
+        || ++skippedMaintenanceCount % GAP_RETRY_INTERVAL == 0) {
       History history = captureHistory();
       preparation =
           CompletableFuture.completedFuture(null)
@@ -286,7 +299,12 @@ public final class PastStates extends StateReader {
   private void storePeriodicState(History history) {
     long spareBytes = dataDirectory.toFile().getUsableSpace() - SpaceReserve.MIN_FREE_BYTES;
     try {
-      cache.storePeriodicState(history, (long) (MAX_FREE_SPACE_SHARE * spareBytes));
+      long maxBytes = (long) (MAX_FREE_SPACE_SHARE * spareBytes);
+      if (history.hasGap()) {
+        cache.storeGapState(history, maxBytes);
+      } else {
+        cache.storePeriodicState(history, maxBytes);
+      }
     } catch (StorageException e) {
       if (e.getCode() != StorageException.Code.CLOSED) {
         System.getLogger("keel.peer")

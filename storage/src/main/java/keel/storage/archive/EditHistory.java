@@ -176,7 +176,8 @@ public final class EditHistory {
   public StoredEdits createStoredEdits(LogIndex currentLog) {
     List<EditSegment> all = listSegments();
     all.add(currentLog.createSegment());
-    return new SegmentSearch(disk, all, gaps);
+    return new SegmentSearch(
+        disk, all, gaps, gaps.isEmpty() ? List.of() : compositions.listCompositions());
   }
 
   /** Returns the edits before the log {@code firstLog} that follow the last gap before it. */
@@ -189,7 +190,7 @@ public final class EditHistory {
         break;
       }
     }
-    return new SegmentSearch(disk, run, List.of());
+    return new SegmentSearch(disk, run, List.of(), List.of());
   }
 
   /** Returns the edits that are stored in no form but as part of the state. */

@@ -2,7 +2,9 @@ package keel.storage.archive;
 
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,12 +12,15 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import keel.core.Difference;
 import keel.core.Edit;
 import keel.core.Id;
 import keel.core.Version;
 import keel.core.history.EditReader;
+import keel.storage.CompositionPolicy;
 import keel.storage.StoredEdits;
 import keel.storage.checkpoint.Checkpoint;
+import keel.storage.composition.KeptComposition;
 import keel.storage.disk.Disk;
 import keel.storage.file.Failures;
 import keel.storage.segment.EditSegment;
@@ -33,9 +38,15 @@ final class SegmentSearch implements StoredEdits {
 
   private final Disk disk;
   private final List<Checkpoint.Gap> gaps;
+  private final List<KeptComposition> compositions;
   private List<EditSegment> segments;
 
-  SegmentSearch(Disk disk, List<EditSegment> segments, List<Checkpoint.Gap> gaps) {
+  SegmentSearch(
+      Disk disk,
+      List<EditSegment> segments,
+      List<Checkpoint.Gap> gaps,
+      List<KeptComposition> compositions) {
+    this.compositions = compositions;
     this.disk = disk;
     this.segments = segments;
     this.gaps = List.copyOf(gaps);
@@ -126,6 +137,46 @@ final class SegmentSearch implements StoredEdits {
             consumer.accept(reader.takeEdit());
           }
         });
+  }
+
+  @Override
+  public boolean hasDifferences(Version from, Version to) {
+    if (gaps.isEmpty()) {
+      return true;
+    }
+    SiteRanges requested = SiteRanges.subtract(to, from);
+    return gaps.stream()
+        .allMatch(gap -> requested.countOverlap(gap.ranges()) == 0 || hasComposition(gap, to));
+  }
+
+  private boolean hasComposition(Checkpoint.Gap gap, Version end) {
+    for (KeptComposition kept : compositions) {
+      Difference.Composition received = Failures.call(() -> kept.readForGap(disk, gap));
+      if (received != null) {
+        return SiteRanges.of(received.range()).isCoveredBy(end);
+      }
+    }
+    return false;
+  }
+
+  @Override
+  public void forEachDifference(Version from, Version to, Consumer<Difference> consumer) {
+    List<EditSegment> all = new ArrayList<>(segments);
+    gaps.stream().map(GapSegment::new).forEach(all::add);
+    all.sort(Comparator.comparing(EditSegment::last));
+    DifferenceReader reader =
+        new DifferenceReader(
+            disk,
+            CompositionPolicy.DEFAULT,
+            all,
+            compositions,
+            SiteRanges.subtract(to, from),
+            null);
+    for (Difference next = Failures.call(reader::readNextAsStored);
+        next != null;
+        next = Failures.call(reader::readNextAsStored)) {
+      consumer.accept(next);
+    }
   }
 
   /** Searches the edits between the gaps {@code startGap} and {@code endGap}. */

@@ -2,9 +2,13 @@ package keel.storage.past;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import keel.core.Difference;
 import keel.core.Edit;
 import keel.core.Version;
+import keel.core.codec.EncodedComposition;
 import keel.storage.StoredEdits;
+import keel.storage.composition.CompositionCodec;
 import keel.storage.file.Failures;
 import keel.storage.segment.SiteRanges;
 
@@ -18,6 +22,31 @@ record EditBatches(StoredEdits edits, Version from, Version to, Runnable cancell
 
   long countCounters() {
     return SiteRanges.subtract(to, from).countCounters();
+  }
+
+  boolean hasGap() {
+    return !edits.hasEdits(from, to);
+  }
+
+  /** As {@link #forEachBatch}, with the composition that came in place of each history gap. */
+  void replayDifferences(
+      Failures.IoConsumer<List<Edit>> editConsumer,
+      Consumer<EncodedComposition> compositionConsumer) {
+    if (!hasGap()) {
+      forEachBatch(editConsumer);
+      return;
+    }
+    edits.forEachDifference(
+        from,
+        to,
+        difference -> {
+          cancellationCheck.run();
+          switch (difference) {
+            case Difference.Edits(List<Edit> run) -> Failures.run(() -> editConsumer.accept(run));
+            case Difference.Composition composition ->
+                compositionConsumer.accept(CompositionCodec.decompress(composition.bytes()));
+          }
+        });
   }
 
   /** Each list is valid only during the call. */

@@ -41,6 +41,8 @@ public final class StateCache {
   /** The name of the subdirectory of a data directory. */
   public static final String DIRECTORY_NAME = "states";
 
+  private static final String GAP_KEY_PREFIX = "gap-";
+
   /** Of the states that are open, and of those that are kept although they are not pinned. */
   private static final int MAX_RECENT_COUNT = 4;
 
@@ -195,19 +197,38 @@ public final class StateCache {
    * @param maxBytes the checkpoint is not stored if its tables are larger
    */
   public void storePeriodicState(History history, long maxBytes) {
+    Document document = StateFiles.openDocument((TableStore) history.present().getStore());
+    // A release or date may be deleted at any time, so only the periodic states count.
+    long minAge =
+        measurePeriodicAges(document.getVersion()).values().stream()
+            .min(Long::compare)
+            .orElseGet(() -> countEditedCounters(document));
+    if (minAge >= periodicStates.intervalCounterCount()) {
+      storeCheckpoint(PeriodicStates.KEY_PREFIX, history, maxBytes);
+    }
+  }
+
+  /**
+   * As {@link #storePeriodicState}, if only the checkpoint leads across the history gaps. Later
+   * releases are replayed from that state, which stays until the history is complete.
+   */
+  public void storeGapState(History history, long maxBytes) {
+    Version present = history.present().getVersion();
+    Header checkpoint = StateFiles.openDocument((TableStore) history.present().getStore()).header;
+    boolean hasStoredBase =
+        Failures.call(this::listStoredBases).stream()
+            .anyMatch(base -> leadsTo(base.header, present, history));
+    if (!hasStoredBase && leadsTo(checkpoint, present, history)) {
+      storeCheckpoint(GAP_KEY_PREFIX, history, maxBytes);
+    }
+  }
+
+  private void storeCheckpoint(String keyPrefix, History history, long maxBytes) {
     TableStore checkpoint = (TableStore) history.present().getStore();
     Document document = StateFiles.openDocument(checkpoint);
     Version version = document.getVersion();
     if (!document.isComplete()
         || checkpoint.listTables().stream().mapToLong(RecordTable::getSize).sum() > maxBytes) {
-      return;
-    }
-    // A release or date may be deleted at any time, so only the periodic states count.
-    long minAge =
-        measurePeriodicAges(version).values().stream()
-            .min(Long::compare)
-            .orElseGet(() -> countEditedCounters(document));
-    if (minAge < periodicStates.intervalCounterCount()) {
       return;
     }
     try {
@@ -220,8 +241,7 @@ public final class StateCache {
                     checkpoint, checkpoint.listTables(), new AtomicLong(createFileNumber()));
             StateFiles.closeDescriptors(copy.listTables());
             checkOpen();
-            files.commitStore(
-                PeriodicStates.KEY_PREFIX + HexFormat.of().toHexDigits(version.getDigest()), copy);
+            files.commitStore(keyPrefix + HexFormat.of().toHexDigits(version.getDigest()), copy);
           });
     } finally {
       if (!isClosed) {
@@ -245,6 +265,9 @@ public final class StateCache {
     Base base =
         Failures.call(() -> listBases(history.present().getVersion(), history)).stream()
             .filter(each -> each.header.clock <= maxClock)
+            .filter(
+                each ->
+                    history.edits().hasEdits(each.header.version, history.present().getVersion()))
             .findFirst()
             .orElseThrow(History::createUnavailable);
     return DatedVersion.findVersion(history, timeMillis, base.header.version);
@@ -254,7 +277,7 @@ public final class StateCache {
   public PastState replayOnHeap(Version version, History history) {
     TableStore base = Failures.call(() -> selectBase(version, history));
     Document document = StateFiles.openDocument(base);
-    selectEdits(history, base, version).forEachBatch(document::integrate);
+    selectEdits(history, base, version).replayDifferences(document::integrate, document::merge);
     return new PastState(document, base);
   }
 
@@ -332,6 +355,9 @@ public final class StateCache {
 
   private void deleteUnusedStates(History history, Set<String> pinnedKeys) {
     Set<String> keys = listKeptKeys(pinnedKeys);
+    if (history.hasGap()) {
+      listKeys().stream().filter(key -> key.startsWith(GAP_KEY_PREFIX)).forEach(keys::add);
+    }
     keys.addAll(periodicStates.selectKeptKeys(measurePeriodicAges(history.present().getVersion())));
     Failures.run(() -> files.deleteOtherFiles(keys));
   }
@@ -371,7 +397,7 @@ public final class StateCache {
 
   private TableStore replayEdits(TableStore base, EditBatches batches, AtomicLong fileNumbers)
       throws IOException {
-    if (batches.countCounters() > MAX_INTERNAL_COUNTER_COUNT) {
+    if (batches.countCounters() > MAX_INTERNAL_COUNTER_COUNT && !batches.hasGap()) {
       long fileNumber = createFileNumber();
       String key = ExternalReplay.formatKey(fileNumber);
       files.commitStore(key, base);
@@ -384,7 +410,7 @@ public final class StateCache {
       }
     }
     TableReplay replay = new TableReplay(disk, fileNumbers, base);
-    batches.forEachBatch(replay::applyEdits);
+    batches.replayDifferences(replay::applyEdits, replay::mergeComposition);
     return replay.writeTables();
   }
 
@@ -403,8 +429,8 @@ public final class StateCache {
     throw History.createUnavailable();
   }
 
-  /** Returns the states from which a replay reaches {@code version}, the nearest first. */
-  private List<Base> listBases(Version version, History history) throws IOException {
+  /** Returns the empty state, and the stored ones from which a replay may start. */
+  private List<Base> listStoredBases() throws IOException {
     List<Base> bases =
         new ArrayList<>(List.of(new Base(new Header(new SiteTable()), () -> TableStore.EMPTY)));
     List<String> suspectKeys = files.listSuspectKeys();
@@ -414,15 +440,23 @@ public final class StateCache {
         bases.add(new Base(stored, () -> files.openStore(key)));
       }
     }
+    return bases;
+  }
+
+  private static boolean leadsTo(Header base, Version version, History history) {
+    return countLackingCounters(version, base.version) == 0
+        && history.edits().hasDifferences(base.version, version);
+  }
+
+  /** Returns the states from which a replay reaches {@code version}, the nearest first. */
+  private List<Base> listBases(Version version, History history) throws IOException {
+    List<Base> bases = listStoredBases();
     TableStore checkpoint = (TableStore) history.present().getStore();
     Document document = StateFiles.openDocument(checkpoint);
     if (document.isComplete()) {
       bases.add(new Base(document.header, () -> checkpoint));
     }
-    bases.removeIf(
-        base ->
-            countLackingCounters(version, base.header.version) > 0
-                || !history.edits().hasEdits(base.header.version, version));
+    bases.removeIf(base -> !leadsTo(base.header, version, history));
     bases.sort(
         Comparator.comparingLong(
             base -> -countLackingCounters(FixedVersion.EMPTY, base.header.version)));

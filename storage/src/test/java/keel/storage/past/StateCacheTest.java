@@ -20,6 +20,7 @@ import java.util.SplittableRandom;
 import keel.core.Conflict;
 import keel.core.Difference;
 import keel.core.DocumentView;
+import keel.core.Edit;
 import keel.core.EditRange;
 import keel.core.FixedVersion;
 import keel.core.Id;
@@ -31,12 +32,14 @@ import keel.core.Position;
 import keel.core.Release;
 import keel.core.ReleasedContent;
 import keel.core.Version;
+import keel.core.codec.Composer;
 import keel.simulateddisk.MemoryDisk;
 import keel.storage.CompositionPolicy;
 import keel.storage.Fixtures;
 import keel.storage.Replica;
 import keel.storage.StorageException;
 import keel.storage.TestRuntime;
+import keel.storage.composition.CompositionCodec;
 import keel.storage.disk.Disk;
 import keel.storage.file.Failures;
 import org.junit.jupiter.api.Test;
@@ -141,6 +144,51 @@ class StateCacheTest {
     History history = captureHistory(origin);
     state.assertMatches(
         openCache(disk).buildState("a", history.readVersion(release), history, _ -> {}, Set.of()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void rebuildsEachLaterStateAcrossCompositionsWhoseHistoryIsLost(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    Replica laptop = joinWithHistory();
+    List<Expected> states = new ArrayList<>();
+    for (int round = 0; round < 6; round++) {
+      Fixtures.sendEdits(runtime, origin, laptop);
+      for (int count = 0; count < 5; count++) {
+        editRandomly(laptop, random);
+        editRandomly(origin, random);
+      }
+      List<Edit> lost = Fixtures.readMissing(runtime, laptop, origin.getSendableVersion());
+      runtime.await(
+          origin.mergeComposition(CompositionCodec.compress(Composer.composeEdits(lost)).bytes()));
+      editRandomly(origin, random);
+      states.add(new Expected(origin.getDocument()));
+      laptop = Fixtures.join(runtime, origin, new MemoryDisk());
+      editRandomly(origin, random);
+      runtime.await(origin.writeCheckpoint());
+    }
+
+    assertThat(origin.hasHistory()).isFalse();
+    for (Expected state : states) {
+      state.assertMatches(buildState(openCache(new MemoryDisk()), "a", state, origin));
+      state.assertMatches(
+          openCache(new MemoryDisk()).replayOnHeap(state.version, captureHistory(origin)));
+    }
+  }
+
+  @Test
+  void joinerWithALastingGapRebuildsALaterStateThatItsCheckpointHasPassed() {
+    Replica joiner = Fixtures.join(runtime, origin, new MemoryDisk());
+    StateCache cache = openCache(disk);
+    cache.storeGapState(captureHistory(joiner), Long.MAX_VALUE);
+    Fixtures.saveInserts(runtime, joiner, 1);
+    Expected state = new Expected(joiner.getDocument());
+    Fixtures.saveInserts(runtime, joiner, 1);
+    runtime.await(joiner.writeCheckpoint());
+    cache.storeGapState(captureHistory(joiner), Long.MAX_VALUE);
+
+    assertThat(cache.listKeys()).hasSize(1);
+    state.assertMatches(buildState(cache, "a", state, joiner));
   }
 
   @Test

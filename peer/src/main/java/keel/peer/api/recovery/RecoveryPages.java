@@ -27,6 +27,7 @@ import keel.peer.api.context.RequestIds;
 import keel.peer.http.HttpException;
 import keel.peer.people.People;
 import keel.storage.StoredEdits;
+import keel.storage.StoredHistory;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,17 +85,19 @@ public record RecoveryPages(DocumentSnapshot snapshot, StoredEdits edits, People
             }
           }
         };
-    edits.forEachEditOfNodes(
-        history.listSourceNodes(),
-        edit -> {
-          NodeVersion own = history.applyEdit(edit);
-          if (own != null) {
-            collector.accept(new HistoryItem(own, null));
-          }
-          history
-              .getOtherVersions()
-              .forEach((other, version) -> collector.accept(new HistoryItem(version, other)));
-        });
+    new StoredHistory(snapshot, edits)
+        .forEachEditOfNode(
+            history.getNodeId(),
+            history.listSourceNodes(),
+            edit -> {
+              NodeVersion own = history.applyEdit(edit);
+              if (own != null) {
+                collector.accept(new HistoryItem(own, null));
+              }
+              history
+                  .getOtherVersions()
+                  .forEach((other, version) -> collector.accept(new HistoryItem(version, other)));
+            });
     if (!cursor.isEmpty() && !hasEnded[0]) {
       throw createBadCursor(cursor);
     }
@@ -113,14 +116,16 @@ public record RecoveryPages(DocumentSnapshot snapshot, StoredEdits edits, People
 
   /** Reports the versions from the oldest on; none if the node's creation is not stored yet. */
   void replayVersions(NodeHistory history, Consumer<NodeVersion> consumer) {
-    edits.forEachEditOfNodes(
-        history.listSourceNodes(),
-        edit -> {
-          NodeVersion version = history.applyEdit(edit);
-          if (version != null) {
-            consumer.accept(version);
-          }
-        });
+    new StoredHistory(snapshot, edits)
+        .forEachEditOfNode(
+            history.getNodeId(),
+            history.listSourceNodes(),
+            edit -> {
+              NodeVersion version = history.applyEdit(edit);
+              if (version != null) {
+                consumer.accept(version);
+              }
+            });
   }
 
   private void writeSubtree(

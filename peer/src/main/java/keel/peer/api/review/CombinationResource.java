@@ -19,6 +19,7 @@ import keel.peer.http.Exchange;
 import keel.peer.http.Handler;
 import keel.peer.http.HttpException;
 import keel.storage.StoredEdits;
+import keel.storage.StoredHistory;
 
 /**
  * {@code GET /conflicts/{id}/combination}: where the sides of a text conflict differ, and the text
@@ -63,13 +64,15 @@ record CombinationResource(ApiContext context) implements Handler {
         snapshot.startConflictBase(
             conflict,
             edits.findEdits(conflict.sides().stream().map(Conflict.Side::entry).toList()));
-    edits.forEachEditOfNodes(
-        base.listSourceNodes(),
-        edit -> {
-          if (snapshot.getVersion().contains(edit.getId())) {
-            base.applyEdit(edit);
-          }
-        });
+    new StoredHistory(snapshot, edits)
+        .forEachEditOfNode(
+            conflict.node(),
+            base.listSourceNodes(),
+            edit -> {
+              if (snapshot.getVersion().contains(edit.getId())) {
+                base.applyEdit(edit);
+              }
+            });
     return base.compareSides();
   }
 
