@@ -1394,6 +1394,8 @@ components:
         done: { type: boolean }
         deviceName: { type: string, description: "The recipient of an export, or the writer of an import" }
         pictureCount: { type: integer }
+        lacksHistory: { type: boolean, description: "Export: the file omits history that the recipient needs, because the writer lacks it" }
+        missingPictureCount: { type: integer, description: "Export: the pictures that the writer lacks or has found damaged" }
         since: { type: [string, "null"], description: "Export: when the recipient was last heard of; null if the file has everything" }
         parts: { type: array, items: { type: object, required: [name], properties: { name: { type: string } } } }
         device: { type: string, description: "Import: the writer's id" }

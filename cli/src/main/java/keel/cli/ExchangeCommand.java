@@ -75,6 +75,19 @@ final class ExchangeCommand {
           body -> saveDurably(body, file));
       output.writeLine(file.toString());
     }
+    List<String> omissions = new ArrayList<>();
+    if (job.isTrue("/lacksHistory")) {
+      omissions.add("part of the history");
+    }
+    if (job.getNumber("/missingPictureCount") > 0) {
+      omissions.add(job.getNumber("/missingPictureCount") + " of the pictures");
+    }
+    if (!omissions.isEmpty()) {
+      System.err.printf(
+          "warning: the file has the present manual, but this peer lacks %s, which %s may need for releases. Write another file once `keel status` shows nothing to fetch.%n",
+          String.join(" and ", omissions), job.getText("/deviceName"));
+      return;
+    }
     output.writeLine(
         job.hasValue("/since")
             ? "It has what %s lacked at %s."

@@ -189,6 +189,26 @@ class ExchangeFileTest {
   }
 
   @Test
+  void writerAndHoldersReportAMissingPicture() throws Exception {
+    String edit =
+        hull.applyEdit(
+                "{'op':'insert','parent':'root','node':{'type':'image','attributes':{'blob':'%s'}}}",
+                "a".repeat(64))
+            .get("edit")
+            .asText();
+    assertThat(startExport(hull, office, "").getJson().get("missingPictureCount").asInt())
+        .isEqualTo(1);
+
+    importParts(office, writeParts(hull, office, "")).getJson();
+
+    String hullId = getDeviceId(hull);
+    assertThat(office.sendGet("/edits/" + edit + "/holders").getJson().get("devices"))
+        .filteredOn(device -> device.get("id").asText().equals(hullId))
+        .singleElement()
+        .matches(device -> device.get("holds").asBoolean() && device.get("fetching").asBoolean());
+  }
+
+  @Test
   void fileOfAnotherManualIsRefused() throws Exception {
     try (PeerFixture other = PeerFixture.createManual(directory.resolve("other"))) {
       uploadPart(other, writeParts(office, hull, "").getFirst())

@@ -17,9 +17,24 @@ import org.jspecify.annotations.Nullable;
  * @param millis the time on its clock
  * @param copyId distinguishes its directory from copies
  * @param gaps the edits of {@code version} whose history it lacks
+ * @param missingBlobCount the pictures that it knew to be missing
  */
 record DeviceReport(
-    long millis, long copyId, Counters version, List<EditRange> gaps, Set<Long> blobKeys) {
+    long millis,
+    long copyId,
+    Counters version,
+    List<EditRange> gaps,
+    Set<Long> blobKeys,
+    int missingBlobCount) {
+  /** Creates the report of a device of which only {@code version} is known. */
+  DeviceReport(long millis, Counters version) {
+    this(millis, 0, version, List.of(), Set.of(), 0);
+  }
+
+  boolean isFetching() {
+    return !gaps.isEmpty() || missingBlobCount > 0;
+  }
+
   byte[] encode() {
     ByteWriter writer = new ByteWriter(256);
     writer.writeLong(millis);
@@ -27,6 +42,7 @@ record DeviceReport(
     version.writeTo(writer);
     Encodings.writeSet(writer, gaps, EditRanges::writeRange);
     Encodings.writeSet(writer, blobKeys, ByteWriter::writeLong);
+    writer.writeVarint(missingBlobCount);
     return writer.toByteArray();
   }
 
@@ -43,8 +59,10 @@ record DeviceReport(
     for (int remaining = reader.readCount(); remaining > 0; remaining--) {
       gaps.add(EditRanges.readRange(reader));
     }
-    return new DeviceReport(
-        millis, copyId, version, gaps, Encodings.readSet(reader, ByteReader::readLong));
+    Set<Long> blobKeys = Encodings.readSet(reader, ByteReader::readLong);
+    // A report of format 4 ends here.
+    int missingBlobCount = reader.hasRemaining() ? reader.readInt(Integer.MAX_VALUE) : 0;
+    return new DeviceReport(millis, copyId, version, gaps, blobKeys, missingBlobCount);
   }
 
   /** Returns, for each site, the counter up to which the device stores every edit itself. */

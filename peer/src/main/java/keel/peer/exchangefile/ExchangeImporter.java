@@ -126,7 +126,7 @@ public final class ExchangeImporter {
               .addReceipt(
                   report.copyId(),
                   new Receipt(
-                      writer.high(), report.millis(), !report.gaps().isEmpty(), report.version()));
+                      writer.high(), report.millis(), report.isFetching(), report.version()));
           return true;
         });
   }

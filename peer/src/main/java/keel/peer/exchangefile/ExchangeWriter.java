@@ -32,6 +32,7 @@ import keel.replication.version.Counters;
 import keel.replication.version.EditRanges;
 import keel.storage.DifferenceCursor;
 import keel.storage.Replica;
+import keel.storage.segment.SiteRanges;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,8 +45,16 @@ public final class ExchangeWriter {
    *
    * @param knownMillis the time of the state that the recipient is assumed to hold, or 0 if it gets
    *     everything
+   * @param lacksHistory whether it omits history that the recipient needs, since this peer has a
+   *     gap
+   * @param missingPictureCount the pictures that this peer lacks or has found damaged
    */
-  public record Result(PartStore.Layout layout, long knownMillis, int pictureCount) {}
+  public record Result(
+      PartStore.Layout layout,
+      long knownMillis,
+      int pictureCount,
+      boolean lacksHistory,
+      int missingPictureCount) {}
 
   /** Each record of history becomes one file of the importer's archive. */
   private static final int HISTORY_RECORD_BYTES = 1 << 20;
@@ -54,6 +63,7 @@ public final class ExchangeWriter {
   private final PartStore store;
   private final Device recipient;
   private final Set<String> namedHashes = new HashSet<>();
+  private int damagedBlobCount;
 
   public ExchangeWriter(LocalPeer peer, PartStore store, Device recipient) {
     this.peer = peer;
@@ -69,7 +79,10 @@ public final class ExchangeWriter {
                 () -> peer.replicator().getHoldings().findReport(recipient.id().high())));
     DeviceReport known = findLatestReport(stored);
     int pictureCount;
+    boolean lacksHistory;
+    int missingPictureCount;
     try (OutputStream output = store.createEnvelope(fileId)) {
+      peer.awaitTask(() -> peer.blobs().updateReferences(true));
       List<String> hashes = peer.awaitTask(peer.blobs()::listHashes);
       DeviceReport own = peer.callTask(() -> createReport(hashes));
       peer.awaitTask(peer.replica()::flush);
@@ -77,6 +90,13 @@ public final class ExchangeWriter {
       Envelope.Writer envelope = startEnvelope(output, own, range);
       List<EditRange> gaps = new ArrayList<>(known.gaps());
       gaps.addAll(writeDifferences(envelope, range));
+      lacksHistory =
+          gaps.stream()
+              .map(SiteRanges::of)
+              .anyMatch(
+                  needed ->
+                      own.gaps().stream()
+                          .anyMatch(gap -> needed.countOverlap(SiteRanges.of(gap).encode()) > 0));
       for (EditRange gap : gaps) {
         writeHistory(envelope, gap);
       }
@@ -93,12 +113,18 @@ public final class ExchangeWriter {
                           !known.blobKeys().contains(BlobKeys.parseKey(hash))
                               && (hasBlobKeys || namedHashes.contains(hash)))
                   .toList());
+      missingPictureCount = own.missingBlobCount() + damagedBlobCount;
       envelope.finish();
     } catch (IOException | GeneralSecurityException | RuntimeException e) {
       store.deleteEnvelope(fileId);
       throw e;
     }
-    return new Result(store.computeLayout(fileId, maxPartBytes), known.millis(), pictureCount);
+    return new Result(
+        store.computeLayout(fileId, maxPartBytes),
+        known.millis(),
+        pictureCount,
+        lacksHistory,
+        missingPictureCount);
   }
 
   private DeviceReport findLatestReport(@Nullable DeviceReport stored) {
@@ -110,13 +136,9 @@ public final class ExchangeWriter {
             || (receipt.millis() > stored.millis()
                 && !receipt.counters().isCoveredBy(stored.version())))) {
       return new DeviceReport(
-          receipt.millis(),
-          0,
-          peer.callTask(() -> addOldSites(receipt.counters())),
-          List.of(),
-          Set.of());
+          receipt.millis(), peer.callTask(() -> addOldSites(receipt.counters())));
     }
-    return stored != null ? stored : new DeviceReport(0, 0, new Counters(), List.of(), Set.of());
+    return stored != null ? stored : new DeviceReport(0, new Counters());
   }
 
   /**
@@ -151,7 +173,8 @@ public final class ExchangeWriter {
         peer.replicator().getHoldings().getCopyId(),
         Counters.copyOf(peer.replica().getSendableVersion()),
         peer.replica().listHistoryGaps(),
-        hashes.stream().map(BlobKeys::parseKey).collect(Collectors.toSet()));
+        hashes.stream().map(BlobKeys::parseKey).collect(Collectors.toSet()),
+        peer.blobs().countMissingBlobs());
   }
 
   /** The readers and the secrets are read in one task, so that no revocation comes between them. */
@@ -237,6 +260,8 @@ public final class ExchangeWriter {
             RecordType.BLOB.encodeRecord(
                 blob.mediaType().getBytes(StandardCharsets.UTF_8), blob.bytes()));
         count++;
+      } else {
+        damagedBlobCount++;
       }
     }
     return count;

@@ -84,6 +84,8 @@ public final class ExchangeFileResource {
                 "since",
                 result.knownMillis() == 0 ? null : Instant.ofEpochMilli(result.knownMillis()));
             json.writeNumberField("pictureCount", result.pictureCount());
+            json.writeBooleanField("lacksHistory", result.lacksHistory());
+            json.writeNumberField("missingPictureCount", result.missingPictureCount());
             json.writeArrayFieldStart("parts");
             for (int number = 1; number <= result.layout().getPartCount(); number++) {
               json.writeStartObject();
