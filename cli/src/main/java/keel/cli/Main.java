@@ -62,6 +62,7 @@ public final class Main {
           CheckCommands.Audit.class,
           VerifyCommand.class,
           RejoinCommand.class,
+          SalvageCommand.class,
           BackupCommands.Backup.class,
           BackupCommands.Restore.class,
           ClusterCommand.class);

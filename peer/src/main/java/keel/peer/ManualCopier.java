@@ -76,7 +76,7 @@ record ManualCopier(Path source, Path target, @Nullable Path previous) {
   }
 
   /** Commands that only read a directory do not see its salvage files. */
-  private static void applySalvagedEdits(DataDirectory directory) {
+  static void applySalvagedEdits(DataDirectory directory) {
     PeerThreads threads = new PeerThreads();
     try {
       CompletableFuture.supplyAsync(() -> directory.open(threads.getStorageEnvironment()), threads)

@@ -238,6 +238,13 @@ public final class Manuals {
     return new ManualCopier(backup, target, null).restoreManual();
   }
 
+  /** Merges the salvaged edits of a stopped peer without the lost edits for which they wait. */
+  public static void mergeWaitingEdits(Path dataDirectory) {
+    DataDirectory directory = new DataDirectory(dataDirectory);
+    directory.removeLostPredecessors();
+    ManualCopier.applySalvagedEdits(directory);
+  }
+
   /** Returns the devices that the peer knew when it stopped. */
   public static List<Device> listDevices(Path dataDirectory) throws IOException {
     DataDirectory directory = new DataDirectory(dataDirectory);

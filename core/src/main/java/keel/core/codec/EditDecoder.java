@@ -115,6 +115,7 @@ public final class EditDecoder extends ByteEntryDecoder {
                 readSeenId());
         case EditEncoder.RECORD_VERSION -> sink.recordVersion(readVersion());
         case EditEncoder.RECORD_CONTENT -> sink.recordContent(input.readBytes(input.readCount()));
+        case EditEncoder.RECORD_SKIPPED -> sink.recordSkipped(node);
         default -> throw createError("has a step with unknown tag " + tag);
       }
     }

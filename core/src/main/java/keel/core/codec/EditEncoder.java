@@ -33,6 +33,8 @@ public final class EditEncoder extends ByteEntryEncoder implements StepSink {
   /** A hint that edits of format 1 may have. */
   static final int UNUSED_FLAG = 16;
 
+  static final int RECORD_SKIPPED = 32;
+
   private final SiteTable sites;
   private final long firstId;
   private final long timestamp;
@@ -134,6 +136,11 @@ public final class EditEncoder extends ByteEntryEncoder implements StepSink {
     writeTag(RECORD_CONTENT, currentNode);
     output.writeVarint(content.length);
     output.writeBytes(content);
+  }
+
+  @Override
+  public void recordSkipped(long node) {
+    writeTag(RECORD_SKIPPED, node);
   }
 
   @Override

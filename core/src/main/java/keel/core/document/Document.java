@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import keel.core.Edit;
+import keel.core.EditStep;
 import keel.core.EmptyNodeStore;
 import keel.core.Id;
 import keel.core.KeyedRequest;
@@ -14,6 +15,7 @@ import keel.core.NodeStore;
 import keel.core.Operation;
 import keel.core.TreeChange;
 import keel.core.Version;
+import keel.core.codec.EditSteps;
 import keel.core.codec.EditedNodes;
 import keel.core.codec.EncodedComposition;
 import keel.core.edit.EditBuilder;
@@ -138,6 +140,10 @@ public final class Document extends StateView {
   /** Returns the nodes that {@code edit} creates, as {@link PendingEdit#getCreated} did. */
   public static List<Id> listCreatedNodes(Edit edit) {
     return EditedNodes.listCreated(edit);
+  }
+
+  public static List<EditStep> listSteps(Edit edit) {
+    return EditSteps.listSteps(edit);
   }
 
   /** Returns the {@link keel.core.codec.LatestRequests}. */

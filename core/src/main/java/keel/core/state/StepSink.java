@@ -26,4 +26,7 @@ public interface StepSink {
 
   /** Receives the compressed {@link keel.core.ReleasedContent} of that release. */
   default void recordContent(byte[] content) {}
+
+  /** Receives a node that the edit, an undo or a revert, has left alone. */
+  default void recordSkipped(long node) {}
 }

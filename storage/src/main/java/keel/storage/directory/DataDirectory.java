@@ -17,10 +17,12 @@ import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.regex.Pattern;
 import keel.core.Edit;
+import keel.core.FixedVersion;
 import keel.core.Id;
 import keel.core.NodeContent;
 import keel.core.Operation;
 import keel.core.Position;
+import keel.core.Version;
 import keel.core.document.Document;
 import keel.core.document.DocumentSnapshot;
 import keel.core.document.PendingEdit;
@@ -56,6 +58,7 @@ import keel.storage.repair.ArchiveOrder;
 import keel.storage.repair.Repair;
 import keel.storage.repair.SalvageFile;
 import keel.storage.repair.Verifier;
+import keel.storage.repair.WaitingEdits;
 import keel.storage.replica.DurableReplica;
 import keel.storage.replica.JoinTarget;
 import keel.storage.table.TableStore;
@@ -344,6 +347,27 @@ public final class DataDirectory {
             DiskFiles.replaceFile(disk, name, ManifestFile.encode(renewed));
             disk.syncDirectory();
           }
+          return true;
+        });
+  }
+
+  /** Reports the saved edits of a stopped peer that wait in salvage files for earlier ones. */
+  public void forEachWaitingEdit(Consumer<Edit> consumer) {
+    Version version =
+        findManifestToRejoin() != null
+            ? FixedVersion.EMPTY
+            : openReadOnly().document().getVersion();
+    Failures.run(() -> new WaitingEdits(view, version).forEachEdit(consumer));
+  }
+
+  /** See {@link WaitingEdits#removeLostPredecessors}. The peer must be stopped. */
+  public void removeLostPredecessors() {
+    Version version = openReadOnly().document().getVersion();
+    callLocked(
+        false,
+        () -> {
+          Migration.migrateFiles(disk);
+          new WaitingEdits(disk, version).removeLostPredecessors();
           return true;
         });
   }

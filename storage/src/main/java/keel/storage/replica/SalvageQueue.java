@@ -171,7 +171,7 @@ final class SalvageQueue {
         + name
         + " wait for the edits "
         + String.join(", ", ranges)
-        + "; those that no other peer or salvage file has are lost";
+        + "; those that no other peer or salvage file has are lost. `keel salvage` lists the waiting edits, and can merge them without those";
   }
 
   /** Applies the edits that no barrier holds back. */

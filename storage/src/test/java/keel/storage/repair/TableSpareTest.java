@@ -11,11 +11,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import keel.core.EditStep;
 import keel.core.FixedVersion;
 import keel.core.Id;
 import keel.core.Operation;
+import keel.core.document.Document;
 import keel.simulateddisk.MemoryDisk;
 import keel.storage.Fixtures;
 import keel.storage.Replica;
@@ -71,6 +74,43 @@ class TableSpareTest {
     rejoined.runMaintenance();
 
     assertThat(rejoined.getDocument().getVersion().contains(edit)).isTrue();
+  }
+
+  @Test
+  void editsBehindLostOnesAreListedAndMergedOnRequestUnlessTheyNameOne() throws IOException {
+    Id lostNode = runtime.await(Fixtures.submitInsert(laptop, "lost", null)).created().getFirst();
+    MemoryDisk joinerDisk = new MemoryDisk();
+    Replica joiner = join(runtime, laptop, joinerDisk);
+    Id unrelated =
+        save(runtime, joiner, new Operation.Relabel(Fixtures.getChapter(joiner, 1), "Unrelated"))
+            .edit();
+    Id dependent = save(runtime, joiner, new Operation.Relabel(lostNode, "Dependent")).edit();
+    MemoryDisk repaired = destroyTableAndRepair(joinerDisk);
+    runtime.await(join(runtime, origin, repaired).close());
+    runtime.runAllTasks();
+    assertThat(listWaitingLabels(repaired)).containsExactly("Unrelated", "Dependent");
+
+    Fixtures.openDirectory(repaired).removeLostPredecessors();
+    Replica merged = startPeer(repaired);
+    Fixtures.sendEdits(runtime, merged, origin);
+    assertThat(origin.getDocument().getVersion().contains(unrelated)).isTrue();
+    assertThat(listWaitingLabels(repaired.copyAfterKill())).containsExactly("Dependent");
+
+    // The edits were not lost after all.
+    Fixtures.sendEdits(runtime, laptop, merged);
+    merged.runMaintenance();
+    assertThat(merged.getDocument().getVersion().contains(dependent)).isTrue();
+    assertThat(merged.getDocument().getTreeHash()).isEqualTo(joiner.getDocument().getTreeHash());
+  }
+
+  private static List<String> listWaitingLabels(MemoryDisk stopped) {
+    List<EditStep> steps = new ArrayList<>();
+    Fixtures.openDirectory(stopped)
+        .forEachWaitingEdit(edit -> steps.addAll(Document.listSteps(edit)));
+    return steps.stream()
+        .filter(step -> step.action() == EditStep.Action.LABEL)
+        .map(EditStep::value)
+        .toList();
   }
 
   @Test

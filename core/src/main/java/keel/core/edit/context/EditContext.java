@@ -217,6 +217,12 @@ public final class EditContext implements StepSink {
     if (nextId == firstId) {
       createId(); // An edit that only removes entries advances the version too.
     }
+    // The reply to a retry needs them if the edit returns to an old copy of its directory.
+    for (Inverse inverse : inverses) {
+      if (inverse instanceof Inverse.Skipped(long node)) {
+        encoder.recordSkipped(node);
+      }
+    }
     return encoder.finish(PackedIds.getCounter(nextId - 1), wallClockMillis, author);
   }
 
