@@ -64,7 +64,7 @@ record RepetitionChecker(Simulation simulation, BitSet edits) {
       replay.integrate(List.of(records.get(index).edit()));
       for (Conflict conflict : replay.listConflicts()) {
         if (conflict.kind() == Conflict.Kind.REPEATED_REQUEST) {
-          String key = simulation.ledger.getRecord(conflict.sides().getFirst().entry()).key();
+          String key = simulation.ledger.getRecord(conflict.sides().getLast().entry()).key();
           unlisted.removeIf(repetition -> repetition.first().key().equals(key));
         }
       }

@@ -69,6 +69,30 @@ class StateWithoutHistoryTest {
   }
 
   @Test
+  void retriedInsertWhoseKeyIsLostIsListedOnce() {
+    Fixtures.create(runtime, disk, Fixtures.createManual(1, 1));
+    Replica restored = Fixtures.open(runtime, disk.copyAfterKill());
+    Replica original = Fixtures.open(runtime, disk);
+    for (int index = 0; index < 30; index++) {
+      runtime.await(submitInsert(original, "Step " + index, "key " + index));
+    }
+    List<Edit> edits = Fixtures.readMissing(runtime, original, restored.getSendableVersion());
+    runtime.await(
+        restored.mergeComposition(CompositionCodec.compress(Composer.composeEdits(edits)).bytes()));
+
+    runtime.await(submitInsert(restored, "Step 3", "key 3"));
+    runtime.await(submitInsert(restored, "Step 29", "another key"));
+    runtime.await(submitInsert(restored, "Another step", "a third key"));
+    restored.runMaintenance();
+    assertThat(restored.getDocument().listConflicts())
+        .extracting(Conflict::kind)
+        .containsExactly(Conflict.Kind.REPEATED_REQUEST);
+
+    runtime.await(restored.appendHistory(edits));
+    assertThat(restored.getDocument().listConflicts()).hasSize(1);
+  }
+
+  @Test
   void earlyRetryIsListedOnceACompositionHasReturned() {
     Fixtures.create(runtime, disk, Fixtures.createManual(1, 1));
     Replica restored = Fixtures.open(runtime, disk.copyAfterKill());

@@ -39,7 +39,9 @@ record ConflictOperations(
         .flatMap(id -> edit.getNode(id).<Entry.Repetition>getList(EntryKind.REPETITION).stream())
         .anyMatch(
             pair ->
-                List.of(pair.firstEdit(), pair.secondEdit()).containsAll(List.of(first, second)))) {
+                pair.secondEdit() == second
+                    || List.of(pair.firstEdit(), pair.secondEdit())
+                        .containsAll(List.of(first, second)))) {
       throw Arguments.createBadRequest(
           "edit " + mark.secondEdit() + " is already marked as a repetition");
     }

@@ -52,6 +52,11 @@ final class RepetitionMarks {
                 });
   }
 
+  /** Queues a mark for the unknown edit that has created {@code node}, which stands for it. */
+  void addTwin(Id node, Id second) {
+    unsavedMarks.add(new Operation.MarkRepetition(List.of(node), node, second));
+  }
+
   /** Queues marks for edits with one request hash. A client may use an expired key again. */
   void addGroup(List<Edit> edits) {
     List<Edit> sorted = edits.stream().sorted(ORDER).toList();

@@ -1,12 +1,17 @@
 package keel.storage.replica;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import keel.core.Edit;
+import keel.core.EditRange;
 import keel.core.Id;
 import keel.core.KeyedRequest;
+import keel.core.NodeView;
 import keel.core.codec.LatestRequests;
+import keel.core.document.Document;
 import keel.storage.ReplicaListener;
 import keel.storage.StorageEnvironment;
 import keel.storage.StorageException;
@@ -24,6 +29,9 @@ final class ReturnedEdits implements ReplicaListener {
   private final ReplyIndex replies;
 
   private final RepetitionMarks marks;
+
+  /** The own sites with a recent request. The keys of those in a history gap may be unknown. */
+  private final Set<Long> recentSites = new HashSet<>();
 
   ReturnedEdits(
       DurableReplica replica,
@@ -53,10 +61,60 @@ final class ReturnedEdits implements ReplicaListener {
     examineLatestRequests();
   }
 
+  /**
+   * Without its key, a retry shows only by inserting what an edit in a history gap has inserted.
+   */
+  @Override
+  public void onLocalEditApplied(Edit edit) {
+    if (recentSites.isEmpty() || edit.getRequestHash() <= 0 || replica.hasHistory()) {
+      return;
+    }
+    List<Id> created = Document.listCreatedNodes(edit);
+    Id twin =
+        created.isEmpty() ? null : findTwinInGap(replica.getDocument().getNode(created.getFirst()));
+    if (twin != null) {
+      marks.addTwin(twin, edit.getId());
+    }
+  }
+
+  private @Nullable Id findTwinInGap(NodeView node) {
+    Document document = replica.getDocument();
+    List<EditRange> gaps =
+        replica.listHistoryGaps().stream()
+            .filter(
+                gap ->
+                    recentSites.stream()
+                        .anyMatch(site -> gap.to().getCounter(site) > gap.from().getCounter(site)))
+            .toList();
+    if (gaps.isEmpty()
+        || node.parent() == null
+        || (node.text().isEmpty() && node.label().isEmpty())) {
+      return null;
+    }
+    for (Id sibling : document.getChildren(node.parent())) {
+      if (recentSites.contains(sibling.site())
+          && gaps.stream()
+              .anyMatch(gap -> gap.to().contains(sibling) && !gap.from().contains(sibling))
+          && hasSameContent(document.getNode(sibling), node)
+          && document.listLatestRequests().stream()
+              .noneMatch(request -> request.created().contains(sibling))) {
+        return sibling;
+      }
+    }
+    return null;
+  }
+
+  private static boolean hasSameContent(NodeView first, NodeView second) {
+    return first.type().equals(second.type())
+        && first.label().equals(second.label())
+        && first.text().equals(second.text());
+  }
+
   /** Examines the requests that came as part of the state. The maintenance saves their marks. */
   void examineLatestRequests() {
     for (KeyedRequest request : replica.getDocument().listLatestRequests()) {
       if (isRecentOwnEdit(request.edit().site(), request.wallClockMillis())) {
+        recentSites.add(request.edit().site());
         Id answer = examineRequest(request.hash(), request.edit(), () -> request);
         if (answer != null) {
           marks.addPair(request, answer);
