@@ -2141,11 +2141,12 @@ components:
         lastSeen: { type: string }
     Holder:
       allOf: [{ $ref: "#/components/schemas/Device" }]
-      required: [holds, reachable, fetching, copyCount]
+      required: [holds, reachable, fetching, confirmed, copyCount]
       properties:
         holds: { type: boolean, description: The device has confirmed that the edit is durable on it }
         reachable: { type: boolean, description: "It has just answered. If not, `holds` false means that it may or may not hold the edit" }
         fetching: { type: boolean, description: It still lacked some history or pictures }
+        confirmed: { type: [string, "null"], description: "When it confirmed the edit, by its own clock; null unless `holds`" }
         copyCount: { type: integer, description: "The known plain copies of its directory. `holds` is true only if all have confirmed; otherwise `reachable` describes one that has not" }
     Roles: { type: array, items: { enum: [reader, author, approver, publisher] } }
     Scope: { type: array, items: { type: string }, description: The roots of the subtrees that an approver may approve; empty for the whole manual }

@@ -21,3 +21,12 @@
 - **Fix:** A file with an edit that the replica lacks gets the suffix `.unsent`, since a later start could not tell. Such a file stays while a history gap exceeds its predecessors. The two tests pass unchanged.
 - **Cost:** About 4 MB for each 2 MB of unsent edits, rounded up to whole files, which each start reads. If the rename fails, the file is deleted as before.
 - **Tests:** `ownEditIsShownAfterTwoTableLossesIfItsDependenciesAreHeld`, `onlyUnsentSalvageFilesStayAcrossRestartsUntilTheHistoryArrives`, and the seed.
+
+## A command for the edits that wait
+
+- **Found by:** an independent tester (a model), on real peers, with the source lost for good.
+- **Fix:** `keel salvage` lists each waiting edit with its content. `--merge` lowers the barriers to the edits that exist; the decoder still refuses an edit that names a missing id.
+- **Not automatic:** The peer cannot tell a lost source from one that is offline, and the author had seen the missing edit, so showing theirs would break P3.
+- **Dropped:** At least 192 KB of recent history in every join. It would cover the tester's small manual, but a large one already gets 4 MB and has the same limit beyond that.
+- **Test:** `TableSpareTest.editsBehindLostOnesAreListedAndMergedOnRequestUnlessTheyNameOne`.
+- Seed 420019317 passes since received edits are mirrored. That changed its schedule, so it is no evidence that this cause is gone.

@@ -12,3 +12,11 @@
   `retryOfARequestThatEightLaterOnesFollowedGetsTheFirstReply` is expected to fail.
 - **Confirmed by a second reader (a model):** The hash of a key is in the edit's header, in the replies of its directory and in `LatestRequests`. Once the history is lost, the directory replaced and the slot evicted, no disk has it,
   and equal content does not prove a retry. Nothing is lost: both edits are shown. The information is gone because Keel bounds it, though: a bound above 8 would make the case rarer, at 26 bytes a request.
+
+## Listing the retry of an insert
+
+- **Found by:** an independent tester (a model), on real peers.
+- **Fix:** The key is gone, but the state still has the nodes. For two days, a keyed insert is listed as `repeated_request` if a sibling with its type, label and text comes from this device's edits in a history gap, and has no known key.
+- **Cost:** A deliberate copy of such a node is listed too, and dismissed with one click.
+- **Still open:** The retry is applied, and that of a text change, move or attribute is not listed.
+- **Test:** `StateWithoutHistoryTest.retriedInsertWhoseKeyIsLostIsListedOnce`.

@@ -11,3 +11,5 @@
   `receivedEditWithRoomForOneCopySurvivesAnOldCopy` is expected to fail.
 - **Confirmed by a second reader (a model):** `WriteAheadLog.extendFiles` goes on without room in the mirror only for a received edit, and refuses a new save. In the test, the old copy replaces the one log that has the record,
   so no file of the directory has the edit or its id, and the result equals an old disk. The author still has it. The test's expectation could be met by not showing the edit, which would keep no more data.
+
+A received edit without room in the mirror is [now refused](received-edit-confirmed-before-mirror.md), so its author goes on counting it as unsent.

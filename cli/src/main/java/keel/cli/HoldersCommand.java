@@ -74,6 +74,9 @@ final class HoldersCommand implements Callable<Integer> {
       long copyCount = reply.getNumber(device + "/copyCount");
       output.writeLine(
           table.formatRow(device, isReachable, answer)
+              + (!isReachable && reply.hasValue(device + "/confirmed")
+                  ? " (confirmed at " + reply.getText(device + "/confirmed") + ")"
+                  : "")
               + (copyCount > 1 ? " (" + copyCount + " copies of one directory)" : ""));
     }
   }

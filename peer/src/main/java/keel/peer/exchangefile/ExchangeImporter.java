@@ -125,8 +125,12 @@ public final class ExchangeImporter {
               .getHoldings()
               .addReceipt(
                   report.copyId(),
+                  // A clock that is ahead must not outrank the later receipts.
                   new Receipt(
-                      writer.high(), report.millis(), report.isFetching(), report.version()));
+                      writer.high(),
+                      Math.min(report.millis(), System.currentTimeMillis()),
+                      report.isFetching(),
+                      report.version()));
           return true;
         });
   }

@@ -146,12 +146,15 @@ final class SegmentSearch implements StoredEdits {
     }
     SiteRanges requested = SiteRanges.subtract(to, from);
     return gaps.stream()
-        .allMatch(gap -> requested.countOverlap(gap.ranges()) == 0 || hasComposition(gap, to));
+        .allMatch(
+            gap ->
+                requested.countOverlap(gap.ranges()) == 0
+                    || Failures.call(() -> hasComposition(gap, to)));
   }
 
-  private boolean hasComposition(Checkpoint.Gap gap, Version end) {
+  private boolean hasComposition(Checkpoint.Gap gap, Version end) throws IOException {
     for (KeptComposition kept : compositions) {
-      Difference.Composition received = Failures.call(() -> kept.readForGap(disk, gap));
+      Difference.Composition received = kept.readForGap(disk, gap);
       if (received != null) {
         return SiteRanges.of(received.range()).isCoveredBy(end);
       }
@@ -172,11 +175,14 @@ final class SegmentSearch implements StoredEdits {
             compositions,
             SiteRanges.subtract(to, from),
             null);
-    for (Difference next = Failures.call(reader::readNextAsStored);
-        next != null;
-        next = Failures.call(reader::readNextAsStored)) {
-      consumer.accept(next);
-    }
+    Failures.run(
+        () -> {
+          for (Difference next = reader.readNextAsStored();
+              next != null;
+              next = reader.readNextAsStored()) {
+            consumer.accept(next);
+          }
+        });
   }
 
   /** Searches the edits between the gaps {@code startGap} and {@code endGap}. */

@@ -2,6 +2,7 @@ package keel.peer.api.admin;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +10,7 @@ import keel.core.Id;
 import keel.core.InvalidOperationException;
 import keel.core.Release;
 import keel.core.document.Document;
+import keel.formats.json.Json;
 import keel.formats.json.JsonReader;
 import keel.peer.access.Device;
 import keel.peer.api.context.ApiContext;
@@ -79,6 +81,12 @@ public final class HolderResource implements Handler {
         json.writeBooleanField("holds", report != null && report.holdsEdit());
         json.writeBooleanField("reachable", report != null && report.isCurrent());
         json.writeBooleanField("fetching", report != null && report.isFetching());
+        Json.writeNullableField(
+            json,
+            "confirmed",
+            report != null && report.holdsEdit()
+                ? Instant.ofEpochMilli(report.reportMillis())
+                : null);
         json.writeNumberField("copyCount", report == null ? 1 : report.copyCount());
         json.writeEndObject();
       }
