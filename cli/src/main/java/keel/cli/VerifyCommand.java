@@ -94,6 +94,10 @@ final class VerifyCommand implements Callable<Integer> {
     if (!stored.isEmpty()) {
       System.out.println("Valid pictures: " + stored.size());
     }
+    if (report.hasHistoryGap()) {
+      System.out.println(
+          "It lacks part of the history; a running peer fetches that from the others, if they have it.");
+    }
     if (missingCount > 0) {
       System.err.printf(
           "warning: %s lacks %d of the manual's pictures; a running peer fetches them from the others%n",

@@ -106,6 +106,13 @@ public final class Scrubber {
         FileFormat.CHECKPOINT.decodeTwice(copy.toString(), bytes);
       }
     }
+    for (String name : SalvageFile.listNames(disk)) {
+      // It may be the only copy of its edits. A running peer deletes it once they are stored.
+      byte[] bytes = DiskFiles.readFileIfPresent(disk, name);
+      if (bytes != null) {
+        FileFormat.SALVAGE.decodeTwice(name, bytes);
+      }
+    }
     for (FileNames.Numbered file : FileNames.listNumbered(disk, FileNames.Kind.SPARE)) {
       checkArchiveFile(disk, file.toString());
     }

@@ -114,6 +114,23 @@ class TableSpareTest {
   }
 
   @Test
+  void damagedSalvageFileFailsVerification() throws IOException {
+    MemoryDisk joinerDisk = new MemoryDisk();
+    saveInserts(runtime, join(runtime, laptop, joinerDisk), 1);
+    MemoryDisk repaired = destroyTableAndRepair(joinerDisk);
+    join(runtime, origin, repaired);
+    runtime.runAllTasks();
+    String name = SalvageFile.listNames(repaired).getFirst();
+
+    repaired.flipBit(name, 200);
+
+    assertThat(Fixtures.openDirectory(repaired).verify().problems())
+        .singleElement()
+        .asString()
+        .contains(name);
+  }
+
+  @Test
   void ownEditIsShownAfterTwoTableLossesIfItsDependenciesAreHeld() throws IOException {
     Id edit = runtime.await(Fixtures.submitInsert(laptop, "own", null)).edit();
     Replica colleague = join(runtime, origin, new MemoryDisk());
