@@ -23,6 +23,7 @@ import keel.core.DocumentView;
 import keel.core.Edit;
 import keel.core.EditRange;
 import keel.core.FixedVersion;
+import keel.core.HistoryPart;
 import keel.core.Id;
 import keel.core.InvalidOperationException;
 import keel.core.NodeContent;
@@ -189,6 +190,30 @@ class StateCacheTest {
 
     assertThat(cache.listKeys()).hasSize(1);
     state.assertMatches(buildState(cache, "a", state, joiner));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/later-release-unreadable-after-lost-history.md",
+      withExceptions = StorageException.class)
+  void joinerRebuildsAStateBetweenLostHistoryAndItsJoin() {
+    Replica laptop = joinWithHistory();
+    Fixtures.saveInserts(runtime, laptop, 2);
+    List<Edit> lost = Fixtures.readMissing(runtime, laptop, origin.getSendableVersion());
+    runtime.await(
+        origin.mergeComposition(CompositionCodec.compress(Composer.composeEdits(lost)).bytes()));
+    Expected state = new Expected(origin.getDocument());
+    Fixtures.saveInserts(runtime, origin, 1);
+    Replica joiner = Fixtures.join(runtime, origin, new MemoryDisk());
+    Replica.HistoryCursor cursor = origin.readStoredEdits(joiner.listHistoryGaps().getFirst());
+    for (HistoryPart part = runtime.await(cursor.readPart(1 << 20));
+        !part.edits().isEmpty();
+        part = runtime.await(cursor.readPart(1 << 20))) {
+      runtime.await(joiner.splitHistoryGaps(part));
+      runtime.await(joiner.appendHistory(part.edits()));
+    }
+
+    state.assertMatches(buildState(openCache(disk), "a", state, joiner));
   }
 
   @Test
