@@ -184,7 +184,7 @@ final class Clients {
       recordEdit(peer, request, applied.getFirst(), before);
     } else if (!reply.isCompletedExceptionally()) {
       peer.deferredRecorders.put(
-          new ReplyIndex(request.deviceId).hashKey(request.key),
+          new ReplyIndex(List.of(request.deviceId)).hashKey(request.key),
           edit -> recordEdit(peer, request, edit, Objects.requireNonNull(peer.lastObservation)));
       simulation.countBranch(
           request.receipt == null
