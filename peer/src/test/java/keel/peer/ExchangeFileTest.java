@@ -209,6 +209,21 @@ class ExchangeFileTest {
   }
 
   @Test
+  void answerUpdatesHowFarItsWriterIsBehind() throws Exception {
+    laptop.close();
+    insertParagraph(office, "Step");
+    importParts(hull, writeParts(office, hull, "")).getJson();
+
+    importParts(office, writeParts(hull, office, "")).getJson();
+
+    String hullId = getDeviceId(hull);
+    assertThat(office.sendGet("/status?detail=true").getJson().get("members"))
+        .filteredOn(member -> member.get("id").asText().equals(hullId))
+        .singleElement()
+        .matches(member -> member.get("missingIdCount").asLong() == 0);
+  }
+
+  @Test
   void fileOfAnotherManualIsRefused() throws Exception {
     try (PeerFixture other = PeerFixture.createManual(directory.resolve("other"))) {
       uploadPart(other, writeParts(office, hull, "").getFirst())

@@ -116,9 +116,9 @@ public final class ExchangeImporter {
     Counters stored = report.computeStoredVersion();
     peer.callTask(
         () -> {
-          peer.access()
-              .recordSightings(
-                  Map.of(writer.high(), Math.min(report.millis(), System.currentTimeMillis())));
+          long seenMillis = Math.min(report.millis(), System.currentTimeMillis());
+          peer.access().recordSightings(Map.of(writer.high(), seenMillis));
+          peer.replicator().recordVersion(writer.high(), seenMillis, report.version());
           peer.replicator().confirmEdits(stored);
           report.blobKeys().forEach(peer.replicator().getBlobs()::markSent);
           peer.replicator()

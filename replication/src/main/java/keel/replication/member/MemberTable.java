@@ -103,6 +103,30 @@ public final class MemberTable {
     member.wasFar = isFar;
   }
 
+  /**
+   * Updates the latest sighting of a device that was heard of without a link. A clock that is
+   * behind does not hide a larger {@code idCount}.
+   */
+  public void recordIdCount(long deviceKey, long seenMillis, long idCount) {
+    Sighting known = sightingsByDevice.get(deviceKey);
+    if (known != null && (seenMillis > known.lastSeenMillis() || idCount > known.idCount())) {
+      Sighting updated =
+          new Sighting(
+              known.address(),
+              known.deviceId(),
+              deviceKey,
+              Math.max(seenMillis, known.lastSeenMillis() + 1),
+              idCount,
+              false,
+              known.placement());
+      recordDevice(updated);
+      Member member = members.get(known.address());
+      if (member != null && known.equals(member.sighting)) {
+        member.sighting = updated;
+      }
+    }
+  }
+
   private void recordDevice(Sighting sighting) {
     if (sighting.deviceKey() != 0) {
       sightingsByDevice.remove((long) sighting.deviceId()); // The first release stored no keys.
