@@ -1,5 +1,7 @@
 # Enter while two people type before one word
 
+[Bursts of typing](typing-bursts.md) have replaced the caret rules of this entry.
+
 ## Problem
 
 A line that is typed before "50 bar" is fused with that word until its Enter: "125 Nm50". Two such lines change one word, so they conflict while they are typed.

@@ -1,5 +1,7 @@
 # Two people typing in one paragraph
 
+[Bursts of typing](typing-bursts.md) have replaced the caret rules of this entry.
+
 ## Problem
 
 In an independent check, a model pressed End and Enter beside a live typist, and "1250 Nm" became "12" and "M850 Nm". A join, and a key before the reply

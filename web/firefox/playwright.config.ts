@@ -7,8 +7,6 @@ import { findExecutable } from "../tests/support/executable";
 const UNSUPPORTED_TITLES = [
   // Two windows with the focus at once.
   /two people who type|the keyboard inserts, renames/,
-  // A known issue: these move the caret past a colleague's.
-  /caret keys ignore a colleague|idle caret keeps a colleague's "60"/,
   // Clipboard events from a script, or custom types on the clipboard.
   /pastes a word processor|cut and paste keeps|an unsaved row keeps|plain text has an empty|pasted/,
   // Input methods, request bodies, drags and downloads.

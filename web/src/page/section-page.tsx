@@ -22,6 +22,7 @@ import { SaveReporter } from "./sync/saving";
 import { PageSession } from "./sync/session";
 import { ShellEdits } from "./sync/shell-edits";
 import { createKeyHandler, type ActionContext } from "./view/actions";
+import { CaretOverlay } from "./view/caret-overlay";
 import { Editor } from "./view/editor";
 import { describeToolbar, Toolbar, type Banner } from "./view/toolbar";
 import {
@@ -32,13 +33,20 @@ import {
   planWindowMoves,
 } from "./view/windows";
 
+const WAIT_MESSAGES = {
+  remoteEdit: "A colleague has changed this text. It appears when you pause.",
+  otherTab: "Another tab is typing in this text. Your keys follow its word.",
+};
+
 export class SectionPage implements Page {
   private readonly header = createBlock("page-header");
   private readonly scroller = createBlock("page-scroller");
+  private readonly waitNotice = createBlock("page-wait");
   private readonly session: PageSession;
   private readonly reporter: SaveReporter;
   private readonly shellEdits: ShellEdits;
   private readonly editor: Editor;
+  private readonly caretOverlay: CaretOverlay;
   private readonly clipboard: PageClipboard;
   private readonly pictures: PagePictures;
   /** Who deleted a node of the page, if this tab saw it happen. */
@@ -57,7 +65,9 @@ export class SectionPage implements Page {
   ) {
     const root = container.appendChild(createBlock("page"));
     const sheet = this.scroller.appendChild(createBlock("page-sheet"));
-    root.append(this.header, this.scroller);
+    this.waitNotice.role = "status";
+    this.waitNotice.dataset.testid = "page-wait";
+    root.append(this.header, this.scroller, this.waitNotice);
     const queue = createTabQueue(host.device);
     this.session = new PageSession(host.api, queue, {
       listSelectedNodes: () => {
@@ -68,10 +78,20 @@ export class SectionPage implements Page {
       onRead: (aliases, saved, reply) => {
         this.shellEdits.addAliases(aliases);
         this.showRead(aliases, saved, reply);
+        this.session.burst.finishStart(this.editor.listBurstNodes());
+        this.showBurstState();
+      },
+      onBurstChange: () => this.showBurstState(),
+      onStall: () => {
+        this.editor.previewStalledUndos();
         this.editor.deferredInput.runReadyInput();
       },
-      onStall: () => this.editor.deferredInput.runReadyInput(),
-      onQueueChange: () => this.reporter.reportState(),
+      onQueueChange: () => {
+        const { view, deferredInput } = this.editor;
+        const isBusy = deferredInput.inputCount > 0;
+        if ((view.dom.ariaBusy === "true") !== isBusy) view.dom.ariaBusy = String(isBusy);
+        this.reporter.reportState();
+      },
       onRefusal: (intents, error) => {
         const first = intents[0]!;
         if (first.kind === "undo" && error.code === "unknown_edit") {
@@ -84,9 +104,13 @@ export class SectionPage implements Page {
       getAuthor: () => host.getAuthor(),
     });
     this.shellEdits = new ShellEdits(this.session, () => this.refreshView());
-    this.reporter = new SaveReporter(host, this.session);
-    this.reporter.adoptClosedQueues();
+    this.reporter = new SaveReporter(
+      host,
+      this.session,
+      () => this.editor.deferredInput.inputCount,
+    );
     this.editor = this.createEditor(sheet);
+    this.reporter.adoptClosedQueues();
     this.pictures = new PagePictures(sheet, this.editor, this.session, host);
     this.clipboard = new PageClipboard(
       sheet,
@@ -98,7 +122,9 @@ export class SectionPage implements Page {
     this.editor.history.onWithdrawal = (intents) =>
       this.clipboard.handleWithdrawal(this.session.model, intents);
     this.listenToInput(sheet);
+    this.caretOverlay = new CaretOverlay(sheet, this.editor, this.session);
     observeTyping(sheet);
+    addEventListener("pagehide", () => this.session.burst.endBurst());
     host.events.subscribe({
       onEdit: (event) => this.handleEdit(event),
       onReset: () => {
@@ -114,6 +140,7 @@ export class SectionPage implements Page {
     }
     this.followedSection = null;
     this.editor.setCaret(null);
+    this.session.burst.handleCaretMove([]);
     this.editor.openingCount++;
     await this.session.openNode(section);
     this.editor.openingCount--;
@@ -188,6 +215,7 @@ export class SectionPage implements Page {
       JSON.stringify(all.filter(({ cursor }) => cursor && nodes.has(cursor.node)));
     const hasChanged = describe(collaborators) !== describe(this.editor.collaborators);
     this.editor.collaborators = collaborators;
+    this.updateSharing();
     if (hasChanged) this.refreshView();
   }
 
@@ -265,6 +293,20 @@ export class SectionPage implements Page {
     this.clipboard.handleEdit(event);
   }
 
+  private updateSharing(): void {
+    const { model, burst } = this.session;
+    burst.hasCollaborator = this.editor.collaborators.some(
+      ({ cursor }) => cursor && model.nodes.has(cursor.node),
+    );
+  }
+
+  private showBurstState(): void {
+    this.editor.deferredInput.runReadyInput();
+    const { waitReason } = this.session.burst;
+    const message = waitReason ? WAIT_MESSAGES[waitReason] : "";
+    if (this.waitNotice.textContent !== message) this.waitNotice.textContent = message;
+  }
+
   private refreshView(): void {
     this.editor.flushInput();
     this.editor.render();
@@ -283,6 +325,7 @@ export class SectionPage implements Page {
         this.host.showNotice(SKIPPED_UNDO_NOTICE);
       }
     }
+    this.updateSharing();
     this.clipboard.handleRead(session.model, saved);
     if (this.followedSection === session.model.section) this.followedSection = null;
     this.settleCaret(saved[0]?.kind === "undo");
@@ -391,6 +434,7 @@ export class SectionPage implements Page {
   private showControls(): void {
     const { caret, selection } = this.editor;
     this.areControlsOutdated = false;
+    this.caretOverlay.drawCarets();
     const banner = this.createBanner();
     const toolbar = describeToolbar(this.context, banner);
     if (toolbar !== this.shownToolbar) {

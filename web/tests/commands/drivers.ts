@@ -19,7 +19,7 @@ import { FieldIndex } from "../../src/page/view/field-index";
 import { PageRenderer } from "../../src/page/view/render";
 import { RenderCache } from "../../src/page/view/render-cache";
 import { readFields } from "../page/page-content";
-import { selectRange, sendClipboardEvent } from "../page/support";
+import { advanceClock, PAUSE_MILLIS, selectRange, sendClipboardEvent } from "../page/support";
 import { expect, waitUntilSaved } from "../support/fixtures";
 import type { TestPeer } from "../support/peer";
 
@@ -37,6 +37,8 @@ export interface Driver {
   pasteText(text?: string): Promise<void>;
   runTableAction(action: TableAction): Promise<void>;
   revertStep(direction: "undo" | "redo"): Promise<void>;
+  /** Pauses, so that the peer exchanges all edits. */
+  endBurst?(): Promise<void>;
 }
 
 export class CommandDriver implements Driver {
@@ -130,6 +132,10 @@ export class BrowserDriver implements Driver {
     page.on("response", (response) => {
       this.editCount += Number(response.ok() && response.url().endsWith("/edits"));
     });
+  }
+
+  endBurst(): Promise<void> {
+    return advanceClock(this.page, PAUSE_MILLIS);
   }
 
   async showSection(section: NodeId, nodes: NodeId[]): Promise<void> {

@@ -161,7 +161,8 @@ class Trial {
     ]);
   }
 
-  private waitForSync(): Promise<void> {
+  private async waitForSync(): Promise<void> {
+    await this.driver.endBurst?.();
     return waitForConvergence(this.peer, this.otherPeer);
   }
 }

@@ -53,22 +53,6 @@ test("a caret after an unfinished word stays after that word", async ({ openSect
   await expectTexts(page, ["Tighten to 1250 Nm"]);
 });
 
-test("a join fuses no word that a colleague is typing", async ({ openSection }) => {
-  const section = await openSection(createParagraph("Open the"), createParagraph("valve"));
-  const { page } = section;
-  await page.clock.setFixedTime(Date.now());
-  const appendText = await createAppender(section, "Open the");
-  await appendText(" ma");
-  await expectTexts(page, ["Open the ma", "valve"]);
-  await section.selectText("|valve");
-
-  await page.keyboard.press("Backspace");
-  await expectTexts(page, ["Open the ma valve"]);
-
-  await section.undoStep();
-  await expectTexts(page, ["Open the ma", "valve"]);
-});
-
 test("keys after an unsaved split follow it behind a word that has grown", async ({
   openSection,
 }) => {

@@ -47,6 +47,8 @@ for (const { name, block, startOffsets, colleagueOffsets } of [
       });
     const recordSelections = async () => {
       const selections: string[] = [];
+      // Firefox moves the caret only in its active window.
+      await page.bringToFront();
       for (const offset of startOffsets) {
         for (const keys of CARET_KEYS) {
           await setCaret(page, offset);
@@ -60,9 +62,14 @@ for (const { name, block, startOffsets, colleagueOffsets } of [
     const colleague = await openEditor(peer, "Bo", id);
     await expect(getText(colleague, node)).toBeVisible();
     for (const offset of colleagueOffsets) {
-      const previousMarkup = await getText(page, node).innerHTML();
+      const readCarets = () =>
+        page
+          .locator(".page-remote-caret")
+          .evaluateAll((carets) => carets.map(({ outerHTML }) => outerHTML));
+      const previousCarets = await readCarets();
       await setCaret(colleague, offset);
-      await expect.poll(() => getText(page, node).innerHTML()).not.toBe(previousMarkup);
+      await expect.poll(readCarets).not.toEqual(previousCarets);
+      await expect(page.locator(".page-remote-caret[data-name=Bo]")).toBeVisible();
       expect.soft(await recordSelections(), `the colleague at ${offset}`).toEqual(expected);
     }
   });

@@ -226,7 +226,7 @@ test("keys and pasted lines in a segmented list keep each value under its headin
 }) => {
   const section = await openImport(createDocBook(formatSegmentedList("50")));
   await section.selectText("M10|");
-  await pressKeys(section.page, "Enter", "Backspace", "Backspace", "Enter", "6", "Enter", "4");
+  await pressKeys(section.page, "Enter", "Backspace", "Backspace", "6", "Enter", "4");
   await expectPrinted(section, "Bolt: M10 Dry: 6 Oiled: 4 ");
   await section.selectText("|6", "4|");
   await expectRefusal(section, "one value at a time", () =>

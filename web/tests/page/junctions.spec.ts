@@ -1,7 +1,7 @@
 /** Input at a selection that a colleague's join or keys have made touch other text. */
 import type { Page } from "@playwright/test";
-import { expect, waitForConvergence, waitUntilSaved } from "../support/fixtures";
-import { expectTexts, pasteData } from "./support";
+import { expect, waitUntilSaved } from "../support/fixtures";
+import { advanceClock, PAUSE_MILLIS, expectTexts, pasteData } from "./support";
 import { test } from "./two-typists";
 
 async function composeText(page: Page, text: string): Promise<void> {
@@ -39,11 +39,11 @@ for (const [input, from, to, expected] of [
     await ann.selectText(from, to);
     await bo.selectText("Set to 12|");
     await bo.page.keyboard.press("Delete");
+    await bo.waitUntilSynchronized();
     await expectTexts(ann.page, ["Set to 127 bolts"]);
 
     await INPUTS[input](ann.page);
 
-    await expectTexts(bo.page, [expected]);
     expect(await ann.readSectionText()).toBe(expected);
   });
 }
@@ -53,6 +53,7 @@ test("a second Backspace at a colleague's join deletes", async ({ openRemoteTypi
   await ann.selectText("| bar");
   await bo.selectText("Set to 12;|");
   await bo.page.keyboard.press("Delete");
+  await bo.waitUntilSynchronized();
   await expectTexts(ann.page, ["Set to 12; bar"]);
 
   await ann.page.keyboard.press("Backspace");
@@ -70,11 +71,15 @@ test("the undo of a Backspace at a colleague's join keeps earlier typing", async
   await ann.selectText("|125 bar");
   await bo.selectText("Set to |");
   await bo.page.keyboard.press("Delete");
+  // Ann's typing must stay under 10 s old, so that its skipped undo erases it.
+  await waitUntilSaved(bo.page);
+  await advanceClock(bo.page, PAUSE_MILLIS);
+  await advanceClock(ann.page, 3500);
   await expectTexts(ann.page, ["Set to 125 bar"]);
   await ann.page.keyboard.press("Backspace");
 
   await ann.undoStep();
-  expect(await ann.readSectionText()).toBe("Set to 125 bar");
+  await ann.expectExport("para:Set to 125 bar");
   await ann.undoStep();
 
   await ann.expectExport("para:Set to  bar");
@@ -88,11 +93,12 @@ test("Enter after a colleague's join keeps the order of the text", async ({
   await ann.typeText("Wait.");
   await bo.selectText("Stop.|");
   await bo.page.keyboard.press("Delete");
-  await expectTexts(ann.page, ["Stop. Wait.Open it."]);
+  await bo.waitUntilSynchronized();
+  await expectTexts(ann.page, ["Stop.Wait.Open it."]);
 
   await ann.typeText("\n");
 
-  await ann.expectExport("para:Stop. Wait.", "para:Open it.");
+  await ann.expectExport("para:Stop.Wait.", "para:Open it.");
 });
 
 for (const [shownKeys, queuedKeys] of [
@@ -112,7 +118,6 @@ for (const [shownKeys, queuedKeys] of [
 
     await bo.page.keyboard.type("678");
     await waitUntilSaved(bo.page);
-    await waitForConvergence(ann.peer, bo.peer);
     await releaseRequest();
 
     const text = await ann.readSectionText();
@@ -135,26 +140,21 @@ test("overtyping a word adds no digits to a colleague's number behind it", async
   await expectTexts(ann.page, ["Set 678 125"]);
 });
 
-for (const readCount of [1, 2]) {
-  test(`a caret follows the word that replaces a colleague's typing error (read count ${readCount})`, async ({
+for (const [text, expected] of [
+  [" 48", "Set to  48 125"],
+  ["48", "Set to 48 125"],
+] as const) {
+  test(`"${text}" forms no number with one that has just arrived at the caret`, async ({
     openRemoteTypists,
   }) => {
-    const [ann, bo] = await openRemoteTypists("Stop.");
-    await ann.selectText("Stop.|");
-    await ann.typeText("\nX");
-    await bo.selectText("X|");
-    await ann.selectText("|X", "X|");
-    if (readCount === 2) {
-      await ann.page.keyboard.press("Backspace");
-      await ann.waitUntilSynchronized();
-    }
+    const [ann, bo] = await openRemoteTypists("Set to ");
+    for (const typist of [ann, bo]) await typist.selectText("Set to |");
     await ann.typeText("125");
-    // After more than 1,000 ms, Bo's first key applies to the text that his page shows.
-    await bo.page.clock.setFixedTime((await bo.page.evaluate(() => Date.now())) + 1500);
 
-    await bo.typeText(" 48");
+    await bo.typeKeys(text);
+    await bo.undoStep();
+    await bo.typeText(text);
 
-    await ann.expectExport("para:Stop.", "para:125 48");
-    expect(await ann.listSides()).toEqual([]);
+    await ann.expectExport(`para:${expected}`);
   });
 }

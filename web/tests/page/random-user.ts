@@ -117,6 +117,11 @@ export class RandomUser extends Random {
     ]);
     this.actions.push(`paste(${html})`);
     await sendClipboardEvent(this.page, "paste", { "text/html": html });
+    // The paste can wait for the start of a burst, but also for a stopped peer.
+    await this.page
+      .locator(".ProseMirror:not([aria-busy=true]), [data-testid=save-state][data-state=stalled]")
+      .first()
+      .waitFor({ state: "attached" });
     const refusalCount = await this.page
       .locator(".notice", { hasText: /Nothing was|selection was left/ })
       .getByRole("button")

@@ -135,3 +135,11 @@ export function sendClipboardEvent(page: Page, type: string, data: Record<string
 
 export const clickAction = (page: Page, name: string) =>
   page.getByRole("toolbar", { name: "Editing" }).getByRole("button", { name, exact: true }).click();
+
+/** A pause of this time finishes a word, and ends a burst of typing. */
+export const PAUSE_MILLIS = 6000;
+
+/** Fixes the clock of `page` at `millis` after its present time. */
+export async function advanceClock(page: Page, millis: number): Promise<void> {
+  await page.clock.setFixedTime((await page.evaluate(() => Date.now())) + millis);
+}

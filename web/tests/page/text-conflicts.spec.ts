@@ -1,14 +1,7 @@
 import type { Page } from "@playwright/test";
 import { expect, test as base, waitForConvergence, waitUntilSaved } from "../support/fixtures";
 import { editConcurrently, openPanel } from "../support/shell";
-import {
-  createManual,
-  createParagraph,
-  expectTexts,
-  placeCaret,
-  pressKey,
-  readTexts,
-} from "./support";
+import { createManual, createParagraph, expectTexts, placeCaret, pressKey } from "./support";
 
 const TEXT = "Torque to 50 Nm now";
 
@@ -149,32 +142,6 @@ test("two people who type in one title at once both keep their text", async ({ p
   }
 });
 
-for (const hasPauses of [false, true]) {
-  test(`two words typed at one offset stay whole, although their keys cross${hasPauses ? " with pauses" : ""}`, async ({
-    pair,
-  }) => {
-    const node = (await pair.ann.locator("[data-text]").last().getAttribute("data-text"))!;
-    for (const page of [pair.ann, pair.bo]) await placeCaret(page, node, 0);
-    for (const [annKey, boKey] of ["CW", "ha", "ei", "ct", "k.", "  "]) {
-      await pair.editApart(async () => {
-        await pair.ann.keyboard.type(annKey!);
-        await waitUntilSaved(pair.ann);
-        await pair.bo.keyboard.type(boKey!);
-        await waitUntilSaved(pair.bo);
-      });
-      for (const page of hasPauses ? [pair.ann, pair.bo] : []) {
-        await page.clock.setSystemTime((await page.evaluate(() => Date.now())) + 5000);
-      }
-    }
-    for (const page of [pair.ann, pair.bo]) {
-      await expect
-        .poll(async () => (await readTexts(page))[0])
-        .toMatch(/^(Check Wait\.|Wait\. Check) Torque to 50 Nm now$/);
-      await expect(page.locator(".page-conflict")).toHaveCount(0);
-    }
-  });
-}
-
 for (const [target, text] of [
   ["50", "60"],
   ["to ", "to 1"],
@@ -194,36 +161,5 @@ for (const [target, text] of [
     await pair.ann.keyboard.type("max ");
 
     await pair.expectText(corrected.replace("to ", "to max "));
-  });
-}
-
-for (const keys of [["1"], ["1", "7", "Backspace"]]) {
-  test(`a typist continues their hidden number after ${keys.join(" ")} and a restart`, async ({
-    startPeers,
-    openEditor,
-  }) => {
-    const [first, second] = await startPeers(createManual(createParagraph("Use  Nm")));
-    const node = await first.findNodeId("Use  Nm");
-    const page = await openEditor(first, "Ann", node);
-    await page.clock.setFixedTime(Date.now());
-    await placeCaret(page, node, 4);
-    await editConcurrently(first, second, async () => {
-      for (const key of keys) {
-        await page.keyboard.press(key);
-        await waitUntilSaved(page);
-      }
-      await second.submitEdit("Bo", { op: "text", node, offset: 4, insert: "346" });
-    });
-    await expectTexts(page, ["Use 346 Nm"]);
-    await page.route("**/api/v1/edits", (route) => route.abort());
-    await Promise.all([page.waitForRequest("**/api/v1/edits"), page.keyboard.type("2")]);
-    await page.keyboard.type("5");
-    await first.kill();
-    await first.start();
-    await page.unrouteAll({ behavior: "wait" });
-    await waitUntilSaved(page);
-    const { text, conflicts } = (await first.exportNodes()).find(({ id }) => id === node)!;
-    expect(text).toBe("Use 125 Nm");
-    expect(conflicts!.flatMap(({ values }) => values)).toContain("Use 346 Nm");
   });
 }

@@ -30,9 +30,11 @@ test("shows another person's name at their caret", async ({ startPeers, openEdit
   await placeCaret(bo, node, 6);
   await bo.keyboard.type(" all");
   const readTextBeforeCaret = () =>
-    ann
-      .locator(".page-cursor[data-name=Bo]")
-      .evaluate((caret) => caret.previousSibling?.textContent);
+    ann.locator(".page-remote-caret[data-name=Bo]").evaluate((caret) => {
+      const { left, top, height } = caret.getBoundingClientRect();
+      const position = document.caretPositionFromPoint(left + 1, top + height / 2);
+      return position?.offsetNode.textContent?.slice(0, position.offset);
+    });
   await expect.poll(readTextBeforeCaret).toBe("Torque all");
 });
 

@@ -1,7 +1,7 @@
 /** Undo while two users type in one paragraph, with a fixed order of their keys. */
 import { SKIPPED_UNDO_NOTICE } from "../../src/common/page-contract";
 import { expect } from "../support/fixtures";
-import { expectTexts } from "./support";
+import { advanceClock, PAUSE_MILLIS, expectTexts } from "./support";
 import { test } from "./two-typists";
 
 test("an undone Enter leaves the caret outside a colleague's number", async ({ openTypists }) => {
@@ -43,7 +43,8 @@ for (const start of ["Set to", "Set valve 2 to"]) {
     await bo.selectText(`${start}  bar|`);
     await ann.selectText(`${start} | bar`);
     await ann.typeText("125");
-    await bo.typeText(" now");
+    await bo.typeKeys(" now");
+    await advanceClock(bo.page, PAUSE_MILLIS);
 
     await ann.page.keyboard.press("Control+z");
     await ann.page.keyboard.type("130");
@@ -60,7 +61,8 @@ test("a redo restores the number that was undone beside a colleague's typing", a
   await bo.selectText("Set valve 2 to  bar|");
   await ann.selectText("Set valve 2 to | bar");
   await ann.typeText("125");
-  await bo.typeText(" now");
+  await bo.typeKeys(" now");
+  await advanceClock(bo.page, PAUSE_MILLIS);
   await ann.undoStep();
   await ann.expectExport("para:Set valve 2 to  bar now");
 
@@ -78,7 +80,8 @@ for (const [description, oldValue, ageMillis] of [
     await bo.selectText(`Set valve 2 to ${oldValue} bar|`);
     await ann.selectText(`Set valve 2 to |${oldValue} bar`, `Set valve 2 to ${oldValue}| bar`);
     await ann.typeText("125");
-    await bo.typeText(" now");
+    await bo.typeKeys(" now");
+    await advanceClock(bo.page, PAUSE_MILLIS);
     await ann.page.clock.setFixedTime((await ann.page.evaluate(() => Date.now())) + ageMillis);
 
     await ann.undoStep();

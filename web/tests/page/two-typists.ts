@@ -2,25 +2,44 @@
 import type { Page, Route } from "@playwright/test";
 import { expect, waitForConvergence, waitUntilSaved } from "../support/fixtures";
 import type { TestPeer } from "../support/peer";
-import { SlowLink } from "../support/slow-link";
 import { OpenSection, test as base } from "./open-section";
-import { createManual, createParagraph, expectTexts, readTexts } from "./support";
+import { sortBySiteId } from "./site-order";
+import {
+  advanceClock,
+  PAUSE_MILLIS,
+  createManual,
+  createParagraph,
+  expectTexts,
+  readTexts,
+} from "./support";
 
 export class Typist extends OpenSection {
   constructor(
     page: Page,
     private readonly colleaguePage: Page,
+    private readonly peers: TestPeer[],
     { peer, id }: OpenSection,
   ) {
     super(page, peer, id);
   }
 
-  /** Types `text`. Each key is saved and shown on both pages before the next. */
+  /** Types `text`. Both users then pause until both pages show it. */
   async typeText(text: string): Promise<void> {
+    await this.typeKeys(text);
+    await this.waitUntilSynchronized();
+  }
+
+  /** Types `text` and does not pause, so the burst goes on. Each key is saved before the next. */
+  async typeKeys(text: string): Promise<void> {
     for (const key of text) {
       await this.page.keyboard.type(key);
-      await this.waitUntilSynchronized();
+      await waitUntilSaved(this.page);
     }
+  }
+
+  /** Ends the bursts of both users, so that their peers exchange all edits. */
+  async endBursts(): Promise<void> {
+    for (const page of [this.page, this.colleaguePage]) await advanceClock(page, PAUSE_MILLIS);
   }
 
   /** Types `text`, and holds the request of its first key until the returned function is called. */
@@ -39,9 +58,17 @@ export class Typist extends OpenSection {
 
   async waitUntilSynchronized(): Promise<void> {
     await waitUntilSaved(this.page);
-    await expect
-      .poll(() => readTexts(this.colleaguePage), { intervals: [20] })
-      .toEqual(await readTexts(this.page));
+    await this.endBursts();
+    await waitForConvergence(...this.peers);
+    await expect(async () => {
+      const nodes = (await this.peer.exportNodes()).filter(({ parent }) => parent === this.id);
+      // A deleted paragraph stays on a page while it holds the caret.
+      for (const page of [this.page, this.colleaguePage]) {
+        expect((await readTexts(page)).filter(Boolean)).toEqual(
+          nodes.map(({ text }) => text).filter(Boolean),
+        );
+      }
+    }).toPass({ intervals: [20], timeout: 30_000 });
   }
 
   /** Returns the value of each side of each listed conflict. */
@@ -62,31 +89,19 @@ export class Typist extends OpenSection {
 
 async function createTypists(first: OpenSection, second: OpenSection): Promise<[Typist, Typist]> {
   for (const { page } of [first, second]) await page.clock.setFixedTime(Date.now());
-  return [new Typist(first.page, second.page, first), new Typist(second.page, first.page, second)];
+  const peers = [first.peer, second.peer];
+  return [
+    new Typist(first.page, second.page, peers, first),
+    new Typist(second.page, first.page, peers, second),
+  ];
 }
 
 export const test = base.extend<{
   /** Both use one peer. */
   openTypists: (text: string) => Promise<[Typist, Typist]>;
-  /** Each uses a peer of their own. */
+  /** Each uses a peer of their own. The first has the lower site id. */
   openRemoteTypists: (...texts: string[]) => Promise<[Typist, Typist]>;
-  /** The links to those peers. */
-  typistLinks: SlowLink[];
-  /** Presses each key in turn, so that no peer has another's key before it saves its own. */
-  pressConcurrentKeys: (...presses: [Typist, key: string][]) => Promise<void>;
 }>({
-  // eslint-disable-next-line no-empty-pattern -- Playwright requires a destructuring pattern.
-  typistLinks: ({}, use) => use([new SlowLink(), new SlowLink()]),
-  pressConcurrentKeys: ({ typistLinks }, use) =>
-    use(async (...presses) => {
-      const resumeCallbacks = typistLinks.map((link) => link.pauseDelivery());
-      for (const [{ page }, key] of presses) {
-        await page.keyboard.press(key);
-        await waitUntilSaved(page);
-      }
-      for (const resumeDelivery of resumeCallbacks) resumeDelivery();
-      await waitForConvergence(...presses.map(([{ peer }]) => peer));
-    }),
   openTypists: ({ openSection, openEditor }, use) =>
     use(async (text) => {
       const section = await openSection(createParagraph(text));
@@ -94,9 +109,11 @@ export const test = base.extend<{
       await expectTexts(page, [text]);
       return createTypists(section, new OpenSection(page, section.peer, section.id));
     }),
-  openRemoteTypists: ({ startPeers, openEditor, typistLinks }, use) =>
+  openRemoteTypists: ({ startPeers, openEditor }, use) =>
     use(async (...texts) => {
-      const peers = await startPeers(createManual(...texts.map(createParagraph)), 2, typistLinks);
+      const peers = await sortBySiteId(
+        await startPeers(createManual(...texts.map(createParagraph))),
+      );
       const id = await peers[0].findNodeId("Pumps");
       const openPage = async (peer: TestPeer, name: string) => {
         const page = await openEditor(peer, name, id);

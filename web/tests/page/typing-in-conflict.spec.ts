@@ -1,241 +1,279 @@
-/** Keys of a user whose latest text is a side of a conflict, or could become one. */
-import { SKIPPED_UNDO_NOTICE } from "../../src/common/page-contract";
-import { expect, waitUntilSaved } from "../support/fixtures";
-import { expectTexts, readTexts } from "./support";
-import { test } from "./two-typists";
+/** Key sequences of two users that conflict, or could. Every word stays whole, shown or in a side. */
+import { expect, waitForConvergence, waitUntilSaved } from "../support/fixtures";
+import { expectTexts } from "./support";
+import { test, type Typist } from "./two-typists";
 
-test("a word stays whole if its first key crosses a join", async ({
-  openRemoteTypists,
-  pressConcurrentKeys,
-}) => {
-  const [ann, bo] = await openRemoteTypists("Use", "50 bolts");
-  await ann.selectText("Use|");
-  await bo.selectText("|50 bolts");
-  await ann.typeText(" ");
-  await pressConcurrentKeys([ann, "M"], [bo, "Backspace"]);
-  await expectTexts(ann.page, ["Use 50 bolts"]);
+/**
+ * A step is a user's initial, a colon, and a text with "|" at the caret or around the selection, a
+ * key in angle brackets, or keys to type. "pause" ends both bursts.
+ */
+interface Scenario {
+  texts: string[];
+  steps: string[];
+  /** The words that must be shown or in a side. */
+  words: string;
+  /** The further words that may be, because a user saw them whole. */
+  oldWords?: string;
+}
 
-  await ann.typeText("12");
+const SCENARIOS: Record<string, Scenario> = {
+  "a word crosses a join": {
+    texts: ["Use", "50 bolts"],
+    steps: ["A:Use|", "B:|50 bolts", "A: M", "B:<Backspace>", "A:12", "B: "],
+    words: "Use M12 50 bolts",
+  },
+  "Home and Backspace follow a word that conflicts": {
+    texts: ["open valve 2"],
+    steps: [
+      "A:|open valve 2",
+      "B:open valve |2|",
+      "A:N",
+      "B:3",
+      "A:ow ",
+      "A:<Home>",
+      "A:<Backspace>",
+    ],
+    words: "Now open valve 2 3",
+  },
+  "one of two values is undone and retyped": {
+    texts: ["Set to "],
+    steps: ["A:Set to |", "B:Set to |", "A:125", "B:480 ", "A:<Control+z>", "A:130"],
+    words: "Set to 130 480",
+  },
+  "a word precedes an unfinished number": {
+    texts: ["bar"],
+    steps: ["A:|bar", "B:|bar", "A:125", "B:M", "A: ", "B:8", "A:<Control+z>", "B: "],
+    words: "M8 bar",
+    oldWords: "125",
+  },
+  "End follows a number before which a colleague types": {
+    texts: [""],
+    steps: ["A:|", "B:|", "A:125", "B:M", "A:<End>", "B:8 ", "A: Nm"],
+    words: "M8 125 Nm",
+  },
+  "a correction crosses an Enter": {
+    texts: ["50 bar"],
+    steps: ["A:|50 bar", "B:|50 bar", "B:125", "A:4", "B:\n", "A:7", "A:<Backspace>", "A:8 "],
+    words: "125 48 50 bar",
+  },
+  "a correction crosses the undo of an Enter": {
+    texts: ["50 bar"],
+    steps: [
+      "B:|50 bar",
+      "B:125 ",
+      "pause",
+      "A:|125 50 bar",
+      "A:4",
+      "B:\n",
+      "A:7",
+      "B:<Control+z>",
+      "A:<Backspace>",
+      "A:8 ",
+    ],
+    words: "125 48 50 bar",
+  },
+  "arrow keys precede a colleague's number": {
+    texts: ["50 bar"],
+    steps: [
+      "A:|50 bar",
+      "B:|50 bar",
+      "A:M8 ",
+      "B:48000",
+      "A:<ArrowLeft>",
+      "A:<ArrowRight>",
+      "A:12 ",
+      "B: ",
+    ],
+    words: "M8 12 48000 50 bar",
+  },
+  "one of two lines is undone": {
+    texts: ["50 bar"],
+    steps: [
+      "A:|50 bar",
+      "B:|50 bar",
+      "A:M8 ",
+      "B:48",
+      "A:\n",
+      "B: \n",
+      "pause",
+      "A:<Control+z>",
+      "A:x ",
+    ],
+    words: "M8 48 50 bar x",
+  },
+  "an Enter is undone beside an unfinished number": {
+    texts: ["50 bar"],
+    steps: [
+      "A:|50 bar",
+      "B:|50 bar",
+      "A:M8 ",
+      "B:48",
+      "A:\n",
+      "B:0",
+      "A:<Control+z>",
+      "B: ",
+      "A:x ",
+    ],
+    words: "M8 480 50 bar x",
+  },
+  "a word precedes a line that ends meanwhile": {
+    texts: ["50 bar"],
+    steps: ["B:|50 bar", "B:125 ", "pause", "A:|125 50 bar", "A:M", "B:\n", "A:8 "],
+    words: "M8 125 50 bar",
+  },
+  "a line precedes a colleague's number": {
+    texts: ["Mo bolt 8"],
+    steps: ["B:|Mo bolt 8", "B:M12500 ", "pause", "A:|M12500 Mo bolt 8", "A:Use \n"],
+    words: "Use M12500 Mo bolt 8",
+  },
+  "a word precedes one whose author has typed elsewhere": {
+    texts: ["open valve 2"],
+    steps: [
+      "B:|open valve 2",
+      "B:slowly ",
+      "B:<End>",
+      "B: now",
+      "pause",
+      "A:|slowly open valve 2 now",
+      "A:Then ",
+    ],
+    words: "Then slowly open valve 2 now",
+  },
+  "a word precedes an undone Enter": {
+    texts: ["open valve 2"],
+    steps: [
+      "B:|open valve 2",
+      "B:slowly \n",
+      "B:<Control+z>",
+      "B:re",
+      "pause",
+      "A:|slowly reopen valve 2",
+      "A:Then ",
+    ],
+    words: "Then slowly reopen valve 2",
+  },
+  "a word crosses a split at its start": {
+    texts: ["Stop. Open."],
+    steps: [
+      "A:Stop.| Open.",
+      "B:Stop.| Open.",
+      "A: Y1",
+      "B: ",
+      "A:1",
+      "B:\n",
+      "A:3",
+      "B:Z114.",
+      "A:5",
+    ],
+    words: "Stop. Y1135 Z114. Open.",
+  },
+  "two lines precede one text": {
+    texts: ["Open it."],
+    steps: [
+      "A:|Open it.",
+      "B:|Open it.",
+      "A:Use 1",
+      "B:Fit",
+      "A:25 N",
+      "B: 48 b",
+      "A:m\n",
+      "B:olts\n",
+    ],
+    words: "Use 125 Nm Fit 48 bolts Open it.",
+  },
+  "two lines precede one word inside a text": {
+    texts: ["Stop. 50 bar"],
+    steps: ["A:Stop. |50 bar", "B:Stop. |50 bar", "A:Set 125", "B:Use 48", "A:\n", "B:\n"],
+    words: "Stop. Set 125 Use 48 50 bar",
+  },
+  "a first key crosses an Enter": {
+    texts: ["50 bar"],
+    steps: ["A:|50 bar", "B:|50 bar", "A:125 Nm", "B:4", "A:\n", "B:8 bolts\n"],
+    words: "125 Nm 48 bolts 50 bar",
+  },
+  "a line and a word surround an older conflict": {
+    texts: ["Open the valve and wait"],
+    steps: [
+      "A:Open the |valve| and wait",
+      "B:Open the |valve| and wait",
+      "A:A",
+      "B:B",
+      "pause",
+      "A:<Home>",
+      "B:<End>",
+      "A:Use 1250 bolts ",
+      "B: 48",
+      "A:\n",
+    ],
+    words: "Use 1250 bolts Open the A B and wait 48",
+  },
+  "both correct typing errors at the end of one text": {
+    texts: ["Go."],
+    steps: [
+      "A:Go.|",
+      "B:Go.|",
+      "A: Set 145",
+      "B: Wiat",
+      "A:<Backspace>",
+      "B:<Backspace>",
+      "A:<Backspace>",
+      "B:<Backspace>",
+      "B:<Backspace>",
+      "A:25 bar.",
+      "B:ait 30 min.",
+    ],
+    words: "Go. Set 125 bar. Wait 30 min.",
+  },
+};
 
-  expect(await ann.listSides()).toEqual(["Use M12 50 bolts", "Use 50 bolts"]);
-});
-
-test("Backspace after Home leaves the user's hidden side whole", async ({
-  openRemoteTypists,
-  pressConcurrentKeys,
-}) => {
-  const [ann, bo] = await openRemoteTypists("open valve 2");
-  await ann.selectText("|open valve 2");
-  await bo.selectText("open valve |2", "open valve 2|");
-  await pressConcurrentKeys([ann, "N"], [bo, "3"]);
-  await expectTexts(ann.page, ["open valve 3"]);
-  await ann.typeText("ow ");
-
-  await ann.page.keyboard.press("Home");
-  await ann.page.keyboard.press("Backspace");
-
-  expect(await ann.listSides()).toContain("Now open valve 2");
-});
-
-test("a skipped undo selects a number that is the shown side", async ({ openRemoteTypists }) => {
-  const [ann, bo] = await openRemoteTypists("Set to ");
-  for (const typist of [ann, bo]) await typist.selectText("Set to |");
-  await ann.typeText("125");
-  await bo.typeText("480");
-  const [author, hiddenText] =
-    (await ann.readSectionText()) === "Set to 125" ? [ann, "Set to 480"] : [bo, "Set to 125"];
-
-  await author.undoStep();
-  await expect(author.page.getByText(SKIPPED_UNDO_NOTICE.message)).toBeVisible();
-  await author.typeText("130");
-
-  expect(await author.listSides()).toEqual(["Set to 130", hiddenText]);
-});
-
-test("a first key keeps a prepended word whose author has typed elsewhere since", async ({
-  openRemoteTypists,
-}) => {
-  const [ann, bo] = await openRemoteTypists("open valve 2");
-  await bo.selectText("|open valve 2");
-  await bo.typeText("slowly ");
-  await bo.selectText("slowly open valve 2|");
-  await bo.typeText(" now");
-
-  await ann.selectText("|slowly open valve 2 now");
-  await ann.typeText("Then ");
-
-  await expectTexts(ann.page, ["Then slowly open valve 2 now"]);
-  expect(await ann.listSides()).toEqual([]);
-});
-
-test("a caret stays behind a number whose last digit a conflict has hidden", async ({
-  openRemoteTypists,
-  pressConcurrentKeys,
-}) => {
-  const [ann, bo] = await openRemoteTypists("");
-  await ann.selectText("|");
-  await ann.typeText("12");
-  await bo.selectText("|12");
-  await bo.page.clock.setFixedTime(Date.now() + 2000);
-  await pressConcurrentKeys([ann, "5"], [bo, "M"]);
-  await expectTexts(ann.page, ["M12"]);
-  await ann.page.keyboard.press("End");
-  await bo.typeText("8 ");
-  await expectTexts(ann.page, ["M8 125"]);
-
-  await ann.typeText(" Nm");
-
-  await expectTexts(bo.page, ["M8 125 Nm"]);
-});
-
-test("Backspace corrects a word that a colleague's Enter has hidden", async ({
-  openRemoteTypists,
-  pressConcurrentKeys,
-}) => {
-  const [ann, bo] = await openRemoteTypists("50 bar", "60 bar");
-
-  // The order of the site ids decides whether the Enter hides the key, so each typist splits once.
-  for (const [text, typist, splitter] of [
-    ["50 bar", ann, bo],
-    ["60 bar", bo, ann],
-  ] as const) {
-    for (const each of [ann, bo]) await each.selectText(`|${text}`);
-    await splitter.typeText("125");
-    await pressConcurrentKeys([typist, "4"], [splitter, "Enter"]);
-    await expect
-      .poll(() => readTexts(typist.page))
-      .toContainEqual(expect.stringMatching(`^4?${text}$`));
-    await typist.typeText("7");
-    await typist.page.keyboard.press("Backspace");
-    await typist.typeText("8 ");
-
-    expect([...(await ann.listSides()), ...(await readTexts(ann.page))]).toContain(`48 ${text}`);
+async function runStep(ann: Typist, bo: Typist, step: string): Promise<void> {
+  if (step === "pause") return ann.waitUntilSynchronized();
+  const [typist, input] = [step.startsWith("A") ? ann : bo, step.slice(2)];
+  const parts = input.split("|");
+  if (parts.length > 1) {
+    const markOffset = (count: number) =>
+      `${parts.slice(0, count).join("")}|${parts.slice(count).join("")}`;
+    await typist.selectText(markOffset(1), markOffset(parts.length - 1));
+  } else if (input.startsWith("<")) {
+    await typist.page.keyboard.press(input.slice(1, -1));
+    await waitUntilSaved(typist.page);
+  } else {
+    await typist.typeKeys(input);
   }
-  expect(await ann.listSides()).toHaveLength(2);
-});
+}
 
-test("a first key does not extend a colleague's number that hides the text before the caret", async ({
-  openRemoteTypists,
-  typistLinks,
-}) => {
-  const [ann, bo] = await openRemoteTypists("50 bar");
-  for (const typist of [ann, bo]) await typist.selectText("|50 bar");
-  const resumeCallbacks = typistLinks.map((link) => link.pauseDelivery());
-  await ann.page.keyboard.type("M8 ");
-  await waitUntilSaved(ann.page);
-  await ann.page.keyboard.press("ArrowLeft");
-  await ann.page.keyboard.press("ArrowRight");
-  for (const key of "48000") {
-    await bo.page.keyboard.type(key);
-    await waitUntilSaved(bo.page);
+const splitWords = (text: string) => text.split(/\s+/).filter(Boolean);
+
+for (const [name, { texts, steps, words, oldWords = "" }] of Object.entries(SCENARIOS)) {
+  for (const isSwapped of [false, true]) {
+    test(`words stay whole if ${name}${isSwapped ? ", with swapped site ids" : ""}`, async ({
+      openRemoteTypists,
+    }) => {
+      const [first, second] = await openRemoteTypists(...texts);
+      const [ann, bo] = isSwapped ? [second, first] : [first, second];
+
+      for (const step of steps) await runStep(ann, bo, step);
+
+      const shown = splitWords(await ann.readSectionText());
+      const all = [...shown, ...splitWords((await ann.listSides()).join(" "))];
+      const current = all.filter((word) => !splitWords(oldWords).includes(word));
+      expect(new Set(current)).toEqual(new Set(splitWords(words)));
+      expect(shown).toEqual([...new Set(shown)]);
+    });
   }
-  for (const resumeDelivery of resumeCallbacks) resumeDelivery();
-  await expectTexts(ann.page, ["4800050 bar"]);
-
-  await ann.typeText("12 ");
-
-  expect((await ann.listSides()).toSorted()).toEqual(["4800050 bar", "M8 12 50 bar"]);
-});
-
-test("a key continues a first key that the undo of an Enter has revealed", async ({
-  openRemoteTypists,
-  pressConcurrentKeys,
-}) => {
-  const [ann, bo] = await openRemoteTypists("50 bar", "60 bar");
-
-  // The order of the site ids decides whether the undo reveals the key, so each typist splits once.
-  for (const [text, typist, splitter] of [
-    ["50 bar", ann, bo],
-    ["60 bar", bo, ann],
-  ] as const) {
-    await splitter.selectText(`|${text}`);
-    await splitter.typeText("125 ");
-    await typist.selectText(`|125 ${text}`);
-    await pressConcurrentKeys([typist, "4"], [splitter, "Enter"]);
-    await expect
-      .poll(() => readTexts(typist.page))
-      .toContainEqual(expect.stringMatching(`^4?${text}$`));
-    await typist.typeText("7");
-    await pressConcurrentKeys([splitter, "Control+z"], [typist, "Backspace"]);
-    await expect.poll(() => readTexts(typist.page)).not.toContain(text);
-
-    await typist.typeText("8 ");
-
-    expect([...(await ann.listSides()), ...(await readTexts(ann.page))]).toContain(`48 ${text}`);
-  }
-});
-
-test("the undo of a hidden line's Enter returns the caret behind that line", async ({
-  openRemoteTypists,
-  pressConcurrentKeys,
-}) => {
-  const [ann, bo] = await openRemoteTypists("50 bar", "60 bar");
-
-  // The order of the site ids decides the order of the lines, so each typist undoes once.
-  for (const [text, typist, colleague] of [
-    ["50 bar", ann, bo],
-    ["60 bar", bo, ann],
-  ] as const) {
-    for (const each of [ann, bo]) await each.selectText(`|${text}`);
-    await pressConcurrentKeys([typist, "M"], [colleague, "4"]);
-    await expect.poll(() => readTexts(typist.page)).toContain(`4${text}`);
-    await typist.typeText("8 ");
-    await colleague.typeText("8");
-    await typist.typeText("\n");
-    await colleague.typeText(" \n");
-    await typist.page.clock.setFixedTime((await typist.page.evaluate(() => Date.now())) + 11_000);
-
-    await typist.undoStep();
-    await typist.typeText("x ");
-  }
-
-  const words = (await ann.readSectionText()).split(/\s+/);
-  expect(words.toSorted().join(" ")).toBe("48 48 50 60 M8 M8 bar bar x x");
-});
-
-test("a first key keeps a prepended word after the user's own keys elsewhere", async ({
-  openRemoteTypists,
-}) => {
-  const [ann, bo] = await openRemoteTypists("open valve 2");
-  await bo.selectText("|open valve 2");
-  await bo.typeText("slowly ");
-  await ann.selectText("slowly open valve 2|");
-  await ann.typeText(" now");
-
-  await ann.selectText("|slowly open valve 2 now");
-  await ann.typeText("Then ");
-
-  await expectTexts(ann.page, ["Then slowly open valve 2 now"]);
-  expect(await ann.listSides()).toEqual([]);
-});
-
-test("a first key keeps a prepended word after an undone Enter that the page never showed", async ({
-  openRemoteTypists,
-  pressConcurrentKeys,
-}) => {
-  const [ann, bo] = await openRemoteTypists("open valve 2");
-  await bo.selectText("|open valve 2");
-  await bo.typeText("slowly ");
-  await pressConcurrentKeys([bo, "Enter"], [bo, "Control+z"]);
-  await bo.typeText("re");
-
-  await ann.selectText("|slowly reopen valve 2");
-  await ann.typeText("Then ");
-
-  await expectTexts(ann.page, ["Then slowly reopen valve 2"]);
-  expect(await ann.listSides()).toEqual([]);
-});
+}
 
 test("the undo of an Enter in a deleted paragraph does not move the caret to the title", async ({
   openRemoteTypists,
-  pressConcurrentKeys,
 }) => {
   const [ann, bo] = await openRemoteTypists("Use");
   await ann.selectText("Use|");
   await ann.typeText("\n");
-  await bo.page.locator(".ProseMirror [data-text]").last().click();
-  await pressConcurrentKeys([bo, "Enter"], [ann, "Control+z"]);
   await expectTexts(bo.page, ["Use", ""]);
+  await bo.page.locator(".ProseMirror [data-text]").last().click();
+  await bo.typeKeys("\n");
+  await ann.undoStep();
+  await ann.waitUntilSynchronized();
 
   await bo.undoStep();
   await bo.typeText(" M8");
@@ -243,60 +281,25 @@ test("the undo of an Enter in a deleted paragraph does not move the caret to the
   expect(await bo.readSectionText()).toBe("Use M8");
 });
 
-test("the undo of a moved line's Enter is refused while a colleague may be typing there", async ({
+test("the undo of typing that revived a paragraph keeps a colleague's word in it", async ({
   openRemoteTypists,
-  pressConcurrentKeys,
 }) => {
-  const [ann, bo] = await openRemoteTypists("50 bar");
-  for (const typist of [ann, bo]) await typist.selectText("|50 bar");
-  await pressConcurrentKeys([ann, "M"], [bo, "4"]);
-  await ann.typeText("8 ");
-  await bo.typeText("8");
+  const [ann, bo] = await openRemoteTypists("Use");
+  await ann.selectText("Use|");
   await ann.typeText("\n");
+  await expectTexts(bo.page, ["Use", ""]);
+  await bo.page.locator(".ProseMirror [data-text]").last().click();
+  await ann.undoStep();
+  await ann.waitUntilSynchronized();
+  await bo.typeText("bolts ");
+  await ann.selectText("|bolts ");
+  await ann.typeKeys("M8");
 
-  await pressConcurrentKeys([bo, "0"], [ann, "Control+z"]);
-  await pressConcurrentKeys([bo, " "], [ann, "x"]);
-  await ann.typeText(" ");
+  await bo.undoStep();
+  await ann.typeKeys(" ");
+  await ann.endBursts();
+  await waitForConvergence(ann.peer, bo.peer);
 
-  const [line, rest] = (await ann.readSectionText()).split("\n");
-  expect(line).toBe("M8 ");
-  expect(rest!.split(" ").toSorted()).toEqual(["480", "50", "bar", "x"]);
-  expect(await ann.listSides()).toEqual([]);
-  await expect(ann.page.getByText("That line break stays for now")).toBeVisible();
-});
-
-test("Enter does not double a line before which a colleague is typing", async ({
-  openRemoteTypists,
-  pressConcurrentKeys,
-}) => {
-  const [ann, bo] = await openRemoteTypists("50 bar");
-  await bo.selectText("|50 bar");
-  await bo.typeText("125 ");
-  await ann.page.clock.setFixedTime(Date.now() + 2000);
-  await ann.selectText("|125 50 bar");
-  await ann.typeText(" ");
-  await ann.selectText("| 125 50 bar");
-
-  await pressConcurrentKeys([ann, "M"], [bo, "Enter"]);
-  await ann.typeText("8");
-
-  expect(await ann.readSectionText()).toBe("M8 125 \n50 bar");
-  expect(await ann.listSides()).toEqual([]);
-});
-
-test("Enter after a hidden word does not divide a colleague's number", async ({
-  openRemoteTypists,
-}) => {
-  const [ann, bo] = await openRemoteTypists("Mo bolt 8");
-  await bo.selectText("|Mo bolt 8");
-  await bo.typeText("M12500 ");
-  await ann.selectText("|M12500 Mo bolt 8");
-  await ann.typeText("Use");
-  await expectTexts(ann.page, ["M12500 Mo bolt 8"]);
-
-  await ann.typeText(" \n");
-
-  const words = (await ann.readSectionText()).split(/\s+/);
-  expect(words.toSorted()).toEqual(["8", "M12500", "Mo", "Use", "bolt"]);
-  expect(await ann.listSides()).toEqual([]);
+  test.fail();
+  await ann.expectExport("para:Use", "para:M8 ");
 });

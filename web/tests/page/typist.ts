@@ -1,7 +1,7 @@
 /** A seeded user who types unique words with Home, End, Enter, Backspace and Ctrl+Z, and ignores the page. */
 import type { Page } from "@playwright/test";
 import { Random } from "../support/random";
-import { selectRange } from "./support";
+import { readTexts, selectRange } from "./support";
 
 /** An input that presses no key. */
 const IDLE = "Idle";
@@ -11,6 +11,9 @@ const FOLLOW = "Follow";
 const JOIN = "Join";
 /** Ctrl+Z after a `JOIN`. It is skipped if that was. */
 const UNDO_JOIN = "UndoJoin";
+/** A click behind the user's latest word. The `CORRECTION` keys are skipped if the page lacks it. */
+const SELECT_WORD = "SelectWord";
+const CORRECTION = "Correction:";
 const UNDO = "Control+z";
 
 /** Longer than the timeout of an undo step, at 200 ms for each input. */
@@ -18,21 +21,30 @@ const STEP_PAUSE_INPUT_COUNT = 5;
 /** Longer than the timeout of a typing run, at 200 ms for each input. */
 const LONG_PAUSE_INPUT_COUNT = 17;
 
+/** Pauses inside a word, up to 5 s from one key to the next. */
+const WORD_PAUSE_INPUT_COUNTS = [6, 17, 24];
+
+/** Each workload has the actions of the previous one. The last adds pauses inside words. */
+export type Workload = "typing" | "undo" | "corrections";
+
 export class Typist {
   /** The words that `inputs` type. None is a part of another, also of the colleague's. */
   readonly words: string[] = [];
-  /** The words whose typing `inputs` undo. */
+  /** The words whose typing `inputs` undo or have corrected. */
   readonly undoneWords: string[] = [];
   readonly inputs: string[] = [];
   private readonly random: Random;
   private hasJoined = false;
+  private readonly corrections: { word: string; corrected: string }[] = [];
+  private correction: (typeof this.corrections)[number] | undefined;
+  private isCorrecting = false;
 
   constructor(
     readonly page: Page,
     seed: number,
     private readonly index: number,
     minInputCount: number,
-    usesUndo: boolean,
+    private readonly workload: Workload,
   ) {
     this.random = new Random(seed, index);
     const undoActions = [
@@ -41,6 +53,12 @@ export class Typist {
       () => this.undoParagraph(),
       () => this.undoSplit(),
       () => this.undoJoin(),
+    ];
+    const correctionActions = [
+      () => this.correctWord(),
+      () => this.correctWord(),
+      () => this.joinAndSplit("Enter"),
+      () => this.joinAndSplit("Shift+Enter"),
     ];
     this.addParagraph();
     while (this.inputs.length < minInputCount) {
@@ -52,7 +70,8 @@ export class Typist {
         () => this.addParagraph(),
         () => this.splitParagraph(),
         () => this.joinParagraph(),
-        ...(usesUndo ? undoActions : []),
+        ...(workload === "typing" ? [] : undoActions),
+        ...(workload === "corrections" ? correctionActions : []),
       ])();
       this.addPause(this.random.drawItem([0, 0, 1, 2, 3, LONG_PAUSE_INPUT_COUNT]));
     }
@@ -63,8 +82,11 @@ export class Typist {
     const { page } = this;
     if (input === FOLLOW) {
       if (!(await this.listParagraphIds()).includes(colleagueNode)) return;
-      const position = { node: colleagueNode!, field: "text", offset: 0 } as const;
-      await selectRange(page, position, position);
+      await this.clickText(colleagueNode!, 0);
+    } else if (input === SELECT_WORD) {
+      await this.selectWord();
+    } else if (input.startsWith(CORRECTION)) {
+      await this.pressCorrectionKey(input.slice(CORRECTION.length));
     } else if (input === JOIN) {
       const [firstId] = await this.listParagraphIds();
       this.hasJoined = firstId !== (await this.findCaretNode());
@@ -76,11 +98,45 @@ export class Typist {
     }
   }
 
+  /** Returns whether the user chooses `input` by looking at the page. */
+  needsPage(input = IDLE): boolean {
+    const startsCorrection = input.startsWith(CORRECTION) && !this.isCorrecting;
+    return startsCorrection || [FOLLOW, JOIN, SELECT_WORD].includes(input);
+  }
+
   findCaretNode(): Promise<string | undefined> {
     return this.page.evaluate(() => {
       const elements = [...document.querySelectorAll<HTMLElement>(".ProseMirror [data-text]")];
       return elements.find((element) => element.contains(getSelection()!.focusNode))?.dataset.text;
     });
+  }
+
+  private async clickText(node: string, offset: number): Promise<void> {
+    const position = { node, field: "text", offset } as const;
+    await selectRange(this.page, position, position);
+  }
+
+  private async selectWord(): Promise<void> {
+    this.correction = this.corrections.shift()!;
+    this.isCorrecting = false;
+    const { word } = this.correction;
+    const [ids, texts] = [await this.listParagraphIds(), await readTexts(this.page)];
+    const index = texts.findIndex((text) => text.split(/\s/).includes(word));
+    if (index >= 0) await this.clickText(ids[index]!, texts[index]!.indexOf(word) + word.length);
+  }
+
+  /** The user starts to correct a word only if they see their caret behind it. */
+  private async pressCorrectionKey(key: string): Promise<void> {
+    if (this.correction && !this.isCorrecting) {
+      const { word, corrected } = this.correction;
+      this.correction = undefined;
+      this.isCorrecting = (await readWordBeforeCaret(this.page)) === word;
+      if (this.isCorrecting) {
+        this.words[this.words.indexOf(word)] = corrected;
+        this.undoneWords.push(word);
+      }
+    }
+    if (this.isCorrecting) await this.page.keyboard.press(key);
   }
 
   private listParagraphIds(): Promise<(string | undefined)[]> {
@@ -119,6 +175,26 @@ export class Typist {
   private joinParagraph(): void {
     this.moveCaret("Home");
     this.inputs.push(JOIN, " ");
+  }
+
+  private joinAndSplit(key: string): void {
+    this.moveCaret("Home");
+    this.inputs.push(JOIN);
+    this.addPause(this.random.drawIndex(3));
+    this.inputs.push(key);
+  }
+
+  /** Replaces the last two characters of an earlier word. */
+  private correctWord(): void {
+    const word = this.words.findLast((each) => this.corrections.every(({ word }) => word !== each));
+    if (word === undefined) return;
+    const suffix = `Z${this.corrections.length}${word.at(-1)}`;
+    this.corrections.push({ word, corrected: word.slice(0, -2) + suffix });
+    this.inputs.push(SELECT_WORD);
+    for (const key of ["Backspace", "Backspace", ...suffix]) {
+      this.inputs.push(CORRECTION + key);
+      if (key === "Backspace") this.addWordPause();
+    }
   }
 
   private retypeLastWord(): void {
@@ -181,10 +257,33 @@ export class Typist {
     for (const key of word) {
       if (this.random.drawIndex(10) === 0) this.inputs.push("XY".charAt(this.index), "Backspace");
       this.inputs.push(key);
+      // A pause would divide the undo step of a word.
+      if (words === this.words && key !== word.at(-1)) this.addWordPause();
+    }
+  }
+
+  private addWordPause(): void {
+    if (this.workload === "corrections" && this.random.drawIndex(12) === 0) {
+      this.addPause(this.random.drawItem(WORD_PAUSE_INPUT_COUNTS));
     }
   }
 
   private addPause(inputCount: number): void {
     this.inputs.push(...Array<string>(inputCount).fill(IDLE));
   }
+}
+
+function readWordBeforeCaret(page: Page): Promise<string | undefined> {
+  return page.evaluate(() => {
+    const { focusNode, focusOffset } = getSelection()!;
+    const elements = [...document.querySelectorAll(".ProseMirror [data-text]")];
+    const paragraph = elements.find((element) => element.contains(focusNode));
+    if (!paragraph) return undefined;
+    const range = new Range();
+    range.setStart(paragraph, 0);
+    range.setEnd(focusNode!, focusOffset);
+    const content = range.cloneContents();
+    content.querySelectorAll(".ProseMirror-widget").forEach((widget) => widget.remove());
+    return content.textContent.split(/\s/).at(-1);
+  });
 }

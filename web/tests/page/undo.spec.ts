@@ -123,5 +123,20 @@ test("keys do not wait for an undo while the peer is stopped", async ({
   await peer.kill();
   await page.keyboard.press("Control+z");
   await page.keyboard.type(" now");
-  await expect.poll(() => readTexts(page)).toEqual(["Drain now it"]);
+  await expect.poll(() => readTexts(page)).toEqual(["Drain now"]);
+  await peer.start();
+  await expectTexts(page, ["Drain now"]);
+  await expect(page.locator(".page-conflict")).toHaveCount(0);
+});
+
+test("an undo that the stopped peer must compute says so", async ({ startPeers, openEditor }) => {
+  const [peer] = await startPeers(createManual(createParagraph("Set 50")), 1);
+  const node = await peer.findNodeId("Set 50");
+  const page = await openEditor(peer, "Ann", node);
+  await placeCaret(page, node);
+  await page.keyboard.press("Backspace");
+  await expectTexts(page, ["Set 5"]);
+  await peer.kill();
+  await page.keyboard.press("Control+z");
+  await expect(page.getByTestId("notices")).toContainText("The undo is not shown");
 });

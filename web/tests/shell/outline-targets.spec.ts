@@ -109,3 +109,26 @@ test("a title takes every key, however late the peer answers", async ({
   await pressKeys(page, "Control+z", "Control+z", "Control+z");
   await expectRows(page, ["Manual", "1 Hull", "2 Engine", "3 Deck"]);
 });
+
+for (const [name, createOperation] of Object.entries({
+  splits: (getId) => ({ op: "split", node: getId("Hull"), at: getId("Anodes") }),
+  moves: (getId) => ({ op: "move", node: getId("Hull"), parent: "root", after: getId("Engine") }),
+} satisfies typeof INTERFERENCES)) {
+  test(`Move down in an open menu is refused after a colleague ${name} its row`, async ({
+    startPeers,
+    openEditor,
+  }) => {
+    const [peer] = await startPeers(SMALL_MANUAL, 1);
+    const getId = await indexNodes(peer);
+    const page = await openEditor(peer, "Ada");
+    await getRow(page, "1 Hull").click({ button: "right" });
+    await peer.submitEdit("Ben", createOperation(getId));
+    const before = await peer.exportNodes();
+    await expect(getRow(page, "2 Engine")).toHaveCount(0);
+
+    await page.getByRole("menuitem", { name: "Move down" }).click();
+
+    await expect(page.getByTestId("notices")).toContainText("which section is below");
+    expect(await peer.exportNodes()).toEqual(before);
+  });
+}

@@ -53,6 +53,26 @@ test("a publisher who is added in the editor adds an author, who edits on anothe
   await expect(ada.getByRole("article", { name: /^Ben \(verified on / })).toBeVisible();
 });
 
+test("undo does not reach the steps of the tab's previous person", async ({
+  startPeers,
+  openEditor,
+}) => {
+  const [peer] = await startPeers(SMALL_MANUAL, 1);
+  const page = await openEditor(peer, "Guest", await peer.findNodeId(TEXT));
+  for (const name of ["Ada", "Ben"]) {
+    const { code } = await postAsAdministrator(peer, "/people", { name, roles: ["author"] });
+    if (name === "Ben") await page.getByRole("button", { name: "Sign out" }).click();
+    await enrolPerson(page, code);
+    await appendText(page, name.charAt(0));
+    await waitUntilSaved(page);
+  }
+
+  for (const key of ["Control+z", "Control+z"]) await page.keyboard.press(key);
+
+  await waitUntilSaved(page);
+  await expect(page.locator("[data-text]")).toHaveText(`${TEXT}A`);
+});
+
 test("queued text keeps its author after another person signs in", async ({
   startPeers,
   openEditor,

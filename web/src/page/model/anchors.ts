@@ -21,6 +21,11 @@ export interface Anchor extends Position {
   right: Run[];
   /** Whether a colleague has since put other text directly behind it. See junctions.ts. */
   precedesJunction?: boolean;
+  /** For a caret: when a colleague last changed the character before it, and the one after it. */
+  leftChangeMillis?: number;
+  rightChangeMillis?: number;
+  /** Whether it ended its text before colleagues appended to that. */
+  wasAtEnd?: boolean;
 }
 
 export interface AnchoredSelection {

@@ -71,8 +71,12 @@ export function applyIntent(model: PageModel, intent: Intent): void {
       if (intent.subtree) detachNode(model, intent.operation.node);
       for (const node of intent.subtree ?? []) model.nodes.set(node.id, node);
       return applyOperation(model, intent.operation);
-    case "table":
     case "undo":
+      for (const { node, from, to } of findCharacters(model, intent.removed ?? []).toReversed()) {
+        replaceText(model, node.id, from, to, "", []);
+      }
+      return;
+    case "table":
       return; // Only the peer knows the result.
   }
 }

@@ -17,6 +17,7 @@ export class SaveReporter {
   constructor(
     private readonly host: PageHost,
     private readonly session: PageSession,
+    private readonly countDeferredInputs: () => number,
   ) {
     addEventListener("beforeunload", (event) => {
       if (!session.queue.isStored) event.preventDefault();
@@ -55,7 +56,7 @@ export class SaveReporter {
 
   /** "Saved" is shown only when typing pauses, so that the indicator does not flicker. */
   reportState(): void {
-    if (this.session.queue.intents.length > 0) this.showState();
+    if (this.session.queue.intents.length + this.countDeferredInputs() > 0) this.showState();
     else void waitForTypingPause().then(() => this.showState());
   }
 
@@ -65,7 +66,7 @@ export class SaveReporter {
 
   private showState(): void {
     const { queue, stallReason } = this.session;
-    const unsavedCount = queue.intents.length + this.waitingQueueCount;
+    const unsavedCount = queue.intents.length + this.waitingQueueCount + this.countDeferredInputs();
     this.host.reportSaveState({ unsavedCount, error: unsavedCount > 0 ? stallReason : undefined });
   }
 

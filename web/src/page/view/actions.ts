@@ -12,6 +12,7 @@ import * as texts from "../commands/text-commands";
 import { findTable, getStoredId, OBJECT_CHARACTER } from "../model/page-model";
 import type { Format } from "../model/vocabulary";
 import type { PageSession } from "../sync/session";
+import type { InputKind } from "./deferred-input";
 import type { Editor } from "./editor";
 import { applyKeyDefault, hasKeyDefault } from "./key-defaults";
 
@@ -150,10 +151,17 @@ function activateSelectedNode(view: EditorView): boolean {
 /** The keys that can go to another cell. */
 const CELL_KEYS = new Set(["Enter", "Tab", "ArrowUp", "ArrowDown"]);
 
+function getInputKind(event: KeyboardEvent): InputKind {
+  if (event.key === "Backspace") return "backspace";
+  if (event.key === "Delete") return "delete";
+  return hasKeyDefault(event) ? "caret" : "command";
+}
+
 export function createKeyHandler(getContext: () => ActionContext, focusToolbar: () => void) {
   const bind = (command: Command) => () => getContext().editor.runCommand(command);
+  const bindCaretKey = (command: Command) => () => getContext().editor.runCommand(command, "caret");
   const bindArrow = (side: "up" | "down", extendsSelection = false) =>
-    bind((draft) => {
+    bindCaretKey((draft) => {
       const { editor } = getContext();
       const isAtEdge = draft.getExtent().rectangle ?? editor.view.endOfTextblock(side);
       const target =
@@ -174,7 +182,7 @@ export function createKeyHandler(getContext: () => ActionContext, focusToolbar: 
     ArrowDown: bindArrow("down"),
     "Shift-ArrowUp": bindArrow("up", true),
     "Shift-ArrowDown": bindArrow("down", true),
-    "Mod-a": bind((draft) => {
+    "Mod-a": bindCaretKey((draft) => {
       // Scrolling would move the window of a long list away from the selection's start.
       draft.keepsScrollPosition = true;
       getContext().editor.selectAll();
@@ -199,7 +207,8 @@ export function createKeyHandler(getContext: () => ActionContext, focusToolbar: 
       !!editor.caret &&
       !!tables.findCell(session.model, editor.caret.node);
     const isDeferred =
-      (changesCell || hasKeyDefault(event)) && editor.deferredInput.deferInput(runKey, changesCell);
+      (changesCell || hasKeyDefault(event)) &&
+      editor.deferredInput.deferInput(runKey, getInputKind(event), changesCell);
     return isDeferred || runBinding(view, event);
   };
 }

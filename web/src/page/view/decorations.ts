@@ -26,8 +26,6 @@ export const CONFLICT_NAMES: Record<ConflictKind, string> = {
   edited_while_deleted: "Edited while deleted",
 };
 
-const GRAPHEME_SEGMENTER = new Intl.Segmenter();
-
 /** The ranges of a search hit, which stay marked while the node has this `text`. */
 export interface SearchMatches {
   node: NodeId;
@@ -116,62 +114,38 @@ function decorateConflict(
   ];
 }
 
+/** Returns the field of a colleague's `cursor` and the document positions of its ends, if it is shown. */
+export function locateCursor(model: PageModel, index: FieldIndex, cursor: Collaborator["cursor"]) {
+  const node = cursor && model.nodes.get(cursor.node);
+  if (!node) return undefined;
+  const field: RenderedField | undefined =
+    index.getField({ node: node.id, field: "text" }) ??
+    index.getField({ node: node.id, field: "label" });
+  if (!field) return undefined;
+  const locate = (offset: number) =>
+    field.start + clampOffset(node[field.field], Math.max(0, offset));
+  return { field, anchor: locate(cursor.anchor), head: locate(cursor.head) };
+}
+
+/** `CaretOverlay` draws the caret itself, and a screen reader gets the name with the text. */
 function decorateCursor(
   model: PageModel,
   index: FieldIndex,
   { name, color, cursor }: Collaborator,
 ): Decoration[] {
-  const node = cursor && model.nodes.get(cursor.node);
-  if (!node) return [];
-  const field: RenderedField | undefined =
-    index.getField({ node: node.id, field: "text" }) ??
-    index.getField({ node: node.id, field: "label" });
-  if (!field) return [];
-  const text = node[field.field];
-  const anchor = field.start + clampOffset(text, Math.max(0, cursor.anchor));
-  const head = field.start + clampOffset(text, Math.max(0, cursor.head));
-  const style = `--cursor-color: ${color}`;
+  const location = locateCursor(model, index, cursor);
+  if (!location) return [];
+  const { field, anchor, head } = location;
   return [
     Decoration.inline(Math.min(anchor, head), Math.max(anchor, head), {
       class: "page-remote-selection",
-      style,
+      style: `--cursor-color: ${color}`,
     }),
-    decorateCaret(field, text, head - field.start, { "data-name": name || "Someone", style }),
+    Decoration.inline(field.start, field.start + field.length, {
+      class: "page-cursor",
+      "aria-description": `${name || "Someone"} is here`,
+    }),
   ];
-}
-
-/**
- * Draws a caret at `offset` of `text` as an edge of the adjacent character. Only an empty line gets
- * a widget, because Home, End and the arrow keys stop at one in Chromium.
- */
-function decorateCaret(
-  { start }: RenderedField,
-  text: string,
-  offset: number,
-  attributes: { "data-name": string; style: string },
-): Decoration {
-  const graphemes = GRAPHEME_SEGMENTER.segment(text);
-  const adjacent = [graphemes.containing(offset), graphemes.containing(offset - 1)].find(
-    (grapheme) => grapheme && !/[\r\n]/.test(grapheme.segment),
-  );
-  if (adjacent) {
-    const { index, segment } = adjacent;
-    return Decoration.inline(start + index, start + index + segment.length, {
-      ...attributes,
-      nodeName: "span",
-      class: index < offset ? "page-cursor page-cursor-after" : "page-cursor",
-    });
-  }
-  const createCaret = () => {
-    const caret = createElement("span", "page-cursor", "");
-    caret.dataset.name = attributes["data-name"];
-    caret.style.cssText = attributes.style;
-    return caret;
-  };
-  return Decoration.widget(start + offset, createCaret, {
-    key: JSON.stringify(attributes),
-    side: 1,
-  });
 }
 
 function createElement(tag: string, className: string, text: string): HTMLElement {

@@ -33,7 +33,9 @@ export function applyKeyDefault(editor: Editor, event: KeyboardEvent): void {
   } else {
     selection.modify(alteration, direction, granularity);
   }
+  editor.isExtendingDeletion = isDeletion;
   editor.flushInput();
+  editor.isExtendingDeletion = false;
   if (isDeletion) editor.typeText("");
 }
 

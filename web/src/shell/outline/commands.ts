@@ -147,12 +147,14 @@ export interface CommandStart {
 export function beginCommand({ model }: OutlineEditor, node?: NodeId): CommandStart {
   const row = model.findRow(node ?? model.selectedId.value);
   const { bases, waitingCommandCount } = model.workspace;
-  const previous = model.window.value.rows.find(
-    ({ parent, siblingIndex }) => parent === row?.parent && siblingIndex === row.siblingIndex - 1,
-  );
+  const findSibling = (distance: number) =>
+    model.window.value.rows.find(
+      ({ parent, siblingIndex }) =>
+        parent === row?.parent && siblingIndex === row.siblingIndex + distance,
+    )?.id;
   return {
     node,
-    row: row && { ...row, previousSibling: previous?.id },
+    row: row && { ...row, previousSibling: findSibling(-1), nextSibling: findSibling(1) },
     base: bases.beginCommand(row?.id),
     isTypedAhead: waitingCommandCount.value > 0,
   };
@@ -162,9 +164,9 @@ export function beginCommand({ model }: OutlineEditor, node?: NodeId): CommandSt
 function restoreSeenPosition(row: OutlineRow, start: CommandStart): SeenRow {
   const isSeen =
     start.row?.id === row.id && !start.isTypedAhead && start.base.ownEdits.length === 0;
-  return isSeen
-    ? { ...row, parent: start.row!.parent, previousSibling: start.row!.previousSibling }
-    : row;
+  if (!isSeen) return row;
+  const { parent, previousSibling, nextSibling } = start.row!;
+  return { ...row, parent, previousSibling, nextSibling };
 }
 
 /**

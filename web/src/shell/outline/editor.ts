@@ -12,8 +12,8 @@ import type { UnsavedSection } from "./unsaved-rows";
 
 export type DropPosition = "before" | "after" | "inside";
 
-/** `previousSibling` is the row's predecessor when the command began, if that is known. */
-export type SeenRow = OutlineRow & { previousSibling?: NodeId };
+/** The siblings are the row's neighbours when the command began, if those are known. */
+export type SeenRow = OutlineRow & { previousSibling?: NodeId; nextSibling?: NodeId };
 
 export const NEW_SECTION_LABEL = "New section";
 
@@ -164,9 +164,10 @@ export class OutlineEditor {
     });
   }
 
-  async swapWithSibling(row: OutlineRow, base: CommandBase, direction: -1 | 1): Promise<void> {
+  async swapWithSibling(row: SeenRow, base: CommandBase, direction: -1 | 1): Promise<void> {
     const { id, children } = await this.readParent(row);
     const neighbour = await this.findNeighbour(children, row, direction);
+    requireSeenNeighbour(row, neighbour?.id, direction);
     if (!neighbour) {
       const message = "Nothing was moved: the next row belongs to another topic or module.";
       return void this.model.workspace.feedback.showNotice({ message, key: "outline-refusal" });
@@ -182,10 +183,7 @@ export class OutlineEditor {
   async indentNode(row: SeenRow, base: CommandBase): Promise<void> {
     const { children } = await this.readParent(row);
     const target = await this.findNeighbour(children, row, -1);
-    if (row.previousSibling !== undefined && row.previousSibling !== target?.id) {
-      const message = `Nothing was changed: someone has changed which section is above “${formatTitle(row)}”.`;
-      throw new ApiError(409, "moved", message);
-    }
+    requireSeenNeighbour(row, target?.id, -1);
     if (target?.isSection) return this.moveInto(row, base, target);
     const message = "There is no section directly above this one to move it into.";
     this.model.workspace.feedback.showNotice({ message, key: "outline-indent" });
@@ -333,6 +331,18 @@ export class OutlineEditor {
 function requireChild(parent: ManualNode, row: OutlineRow): ManualNode {
   if (parent.state !== "deleted" && parent.children.includes(row.id)) return parent;
   throw createMovedError(row);
+}
+
+/** Throws if the user saw another row than `neighbour` beside `row` in `direction`. */
+function requireSeenNeighbour(
+  row: SeenRow,
+  neighbour: NodeId | undefined,
+  direction: -1 | 1,
+): void {
+  const [seen, side] = direction < 0 ? [row.previousSibling, "above"] : [row.nextSibling, "below"];
+  if (seen === undefined || seen === neighbour) return;
+  const message = `Nothing was changed: someone has changed which section is ${side} “${formatTitle(row)}”.`;
+  throw new ApiError(409, "moved", message);
 }
 
 function createMovedError(row: OutlineRow): ApiError {

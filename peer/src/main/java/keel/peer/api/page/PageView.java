@@ -11,6 +11,7 @@ import keel.core.Id;
 import keel.core.NodeState;
 import keel.core.NodeView;
 import keel.core.document.TextProvenance;
+import keel.core.table.Grid;
 import keel.core.view.CachingView;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,8 @@ final class PageView extends CachingView {
   /** For each ancestor of the focus, its child on the path to the focus. */
   private final Map<Id, NodeView> focusPath = new HashMap<>();
 
+  private boolean isReadingGrid;
+
   PageView(
       DocumentView document, @Nullable Id focus, Map<Id, Integer> requestedStarts, int windowSize) {
     super(document);
@@ -46,6 +49,33 @@ final class PageView extends CachingView {
         focusPath.put(id, node);
       }
     }
+  }
+
+  /** Lays out {@code table} with the entries of a deleted row that holds the focus. */
+  Grid readGrid(Id table) {
+    isReadingGrid = true;
+    try {
+      return Grid.read(this, table);
+    } finally {
+      isReadingGrid = false;
+    }
+  }
+
+  @Override
+  public NodeView getNode(Id id) {
+    NodeView node = super.getNode(id);
+    // A grid omits the children of a node that is not live.
+    return isReadingGrid && node.state() == NodeState.DELETED && focusPath.containsKey(id)
+        ? new NodeView(
+            id,
+            node.parent(),
+            node.type(),
+            node.label(),
+            node.text(),
+            node.attributes(),
+            node.marks(),
+            NodeState.LIVE)
+        : node;
   }
 
   /** Returns the children in the window, after any column specifications that precede it. */
@@ -69,7 +99,7 @@ final class PageView extends CachingView {
   /** Of a deleted node, returns the children that its restore brings back. */
   List<Id> getVisibleChildren(Id id) {
     List<Id> children = super.getChildren(id);
-    return !children.isEmpty() && getNode(id).state() == NodeState.DELETED
+    return !children.isEmpty() && super.getNode(id).state() == NodeState.DELETED
         ? children.stream().filter(child -> !isDeletedDirectly(child)).toList()
         : children;
   }

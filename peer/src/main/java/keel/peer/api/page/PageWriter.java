@@ -215,7 +215,7 @@ public final class PageWriter {
     if (TABLE_TYPES.contains(node.type())
         && window.children().stream().anyMatch(id -> ROW_TYPES.contains(view.getNode(id).type()))
         && window.children().stream().noneMatch(this::holdsHtmlRows)) {
-      writeColumns(json, Grid.read(view, node.id()));
+      writeColumns(json, view.readGrid(node.id()));
     }
     Grid.Row row = gridRows.get(node.id());
     if (row != null) {

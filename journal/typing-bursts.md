@@ -1,0 +1,60 @@
+# Bursts of typing
+
+## Problem
+
+Each key was an edit that was published and merged at once. If Ben pressed Backspace and Enter while Ann typed "1250 Nm", the manual said 125, 120 or 12
+in 4 of 10 tries, and no side had her number. [A long series of caret rules](two-typists.md) had each fixed one seed, and each new series of seeds found another cause.
+All had one root: a merge between two keys of a word, or of a text that had a colleague's unfinished word.
+
+## Options
+
+An earlier study ran the random typists on prototypes in the browser, and on a model of the editor over the real core.
+
+| Option | Browser runs: silent, listed | Model runs: silent, listed | Runs with a conflict |
+| --- | --- | --- | --- |
+| Unchanged | 0 and 8 of 100 | | 24% |
+| A: the editor alone defers colleagues' edits | 0 and 29 of 50 | 0 and 549 of 5,000 | 86% |
+| **B: the peer defers them, and publishes only finished words** | 0 and 2 of 100 | 0 and 5 of 5,000 | 57% |
+| C: B, and live insertions skip the sentence rule | 0 and 0 of 100 | 0 and 0 of 5,000 | 28% |
+
+A fails because a request against an old revision stores a merge, which an offline edit does not. C silently merges two additions to "5 m".
+B doubles the conflicts of people who share a sentence with a digit, and that cost was accepted.
+
+## Why the prototype of B failed single users
+
+It failed 4 of 25 such tests, and 5 in a second run. It made every first key and every caret key wait for a round trip, and replayed them afterwards.
+
+- Waiting input did not count as unsaved, so the page said "Saved" without it.
+- A change of the selection with no mouse event overtook it, so it ran at the new caret.
+
+Both are fixed for all waiting input. Also, input now waits only on a *shared* page: one with a colleague's caret, or their edit in the last minute.
+On any other, the first edit starts the burst with a header.
+
+## Decisions
+
+| Question | Choice | Rejected |
+| --- | --- | --- |
+| A pause inside a word | The word stays unfinished for 5.5 s. | 1 s: with pauses of 3.4 s, 82 of 500 model runs failed. Deferral in the receiver (unbuilt) needs a flag in each edit, and a timeout on every peer. |
+| Where remote edits wait | Behind replication, which relays them; `DeferredEdits` serves downloads of them. | In the link's inbox (unbuilt): after 400 ms that turns the stream into downloads, and delays every peer below. |
+| The limit for a user who never pauses | The editor ends the burst before its next word once an edit is 6.5 s old. | The peer cannot end it, as keys are in flight. |
+| Two tabs of one peer | They take turns by words. A tab that has only a caret yields at once. | One burst for each peer: a tab's click then published the other's half word. |
+| A catch-up during a word | It is merged at once, and the keys continue their own version by their `cursor`. | Deferring it would slow a heal. |
+| The `cursor` in a burst | A key whose revision is current is applied without that revision, so it stores the merge. | With it, a first key continued one side of a recent conflict: 15 of 1,000 model runs failed, 4 silently, against none. |
+| The start of a hold | At a caret movement on a shared page | At the first key: words that arrive between End and Enter would go into the new paragraph. |
+
+A checkpoint or a stored composition can give a neighbour a withheld edit. The peer then publishes it before it merges anything else, or a successor could overtake it.
+
+One caret rule replaces `typing-run.ts` and `leading-line.ts`: for 3 s after a colleague has changed a character beside the caret, the next key forms no word with it.
+Its first version lost that junction in an undo, which fused two words in 2 of the first 5 runs with corrections.
+
+## Measurements
+
+The three reproduction scripts of ordinary keys pass, and so do the 59 older ones of the editor.
+
+## Costs
+
+- Colleagues see a word when it is finished, and the last one 5.5 s after its last key. An API client's edit waits behind an unfinished word on its peer.
+- A deferred edit delays all later ones on that peer, also those of other sections.
+- On a shared page, the first key after a caret movement waits for the peer, for at most 2 s. It waits for another tab's word for at most 15 s.
+- An editor renews its burst four times a second.
+- An API client that sends single keys without the headers is merged key by key, as before.

@@ -1,0 +1,177 @@
+/** When a user's keys reach colleagues, and theirs the user. */
+import type { Page } from "@playwright/test";
+import { expect, waitUntilSaved } from "../support/fixtures";
+import { advanceClock, createParagraph, createTable, expectTexts, readTexts } from "./support";
+import { test } from "./two-typists";
+
+/** Waits until the editor has checked for the end of its burst, and has gone on. */
+async function waitForRenewal(page: Page): Promise<void> {
+  await page.waitForRequest(
+    (request) => request.method() === "PUT" && request.url().includes("/bursts/"),
+  );
+}
+
+test("a pause of 5 s inside a number shows no part of it to a colleague", async ({
+  openRemoteTypists,
+}) => {
+  const [ann, bo] = await openRemoteTypists("Torque to");
+  await ann.selectText("Torque to|");
+  await ann.typeKeys(" 12");
+
+  await advanceClock(ann.page, 5000);
+  for (let count = 0; count < 3; count++) await waitForRenewal(ann.page);
+
+  await expectTexts(bo.page, ["Torque to "]);
+  await expect(ann.page.getByTestId("unsent-count")).toContainText("2 edits not yet");
+  await ann.typeKeys("50 ");
+  await expectTexts(bo.page, ["Torque to 1250 "]);
+});
+
+for (const [name, finishWord] of Object.entries({
+  "a longer pause": (page: Page) => advanceClock(page, 6000),
+  "a caret key": (page: Page) => page.keyboard.press("Home"),
+  "closing the tab": (page: Page) => page.close(),
+})) {
+  test(`${name} publishes the last word`, async ({ openRemoteTypists }) => {
+    const [ann, bo] = await openRemoteTypists("Torque to");
+    await ann.selectText("Torque to|");
+    await ann.typeKeys(" 1250");
+
+    await finishWord(ann.page);
+
+    await expectTexts(bo.page, ["Torque to 1250"]);
+  });
+}
+
+test("a word is published after a crash of the peer", async ({ openRemoteTypists }) => {
+  const [ann, bo] = await openRemoteTypists("Torque to");
+  await ann.selectText("Torque to|");
+  await ann.typeKeys(" 1250");
+
+  await ann.peer.kill();
+  await ann.peer.start();
+
+  await expectTexts(bo.page, ["Torque to 1250"]);
+});
+
+for (const pauseMillis of [0, 5000]) {
+  test(`two words at one offset are both shown, with ${pauseMillis} ms between their keys`, async ({
+    openRemoteTypists,
+  }) => {
+    const [ann, bo] = await openRemoteTypists("Go now");
+    for (const typist of [ann, bo]) await typist.selectText("|Go now");
+
+    for (const [annKey, boKey] of ["SW", "ee", "tt", "  "]) {
+      await ann.typeKeys(annKey!);
+      await bo.typeKeys(boKey!);
+      for (const { page } of [ann, bo]) await advanceClock(page, pauseMillis);
+    }
+
+    expect(await ann.readSectionText()).toMatch(/^(Set Wet|Wet Set) Go now$/);
+    expect(await ann.listSides()).toEqual([]);
+  });
+}
+
+for (const keys of [["1"], ["1", "7", "Backspace"]]) {
+  test(`a number that conflicts stays whole after ${keys.join(" ")} and a restart`, async ({
+    openRemoteTypists,
+  }) => {
+    const [ann, bo] = await openRemoteTypists("Use  Nm");
+    const { page, peer } = ann;
+    const node = await peer.findNodeId("Use  Nm");
+    await ann.selectText("Use | Nm");
+    for (const key of keys) {
+      await page.keyboard.press(key);
+      await waitUntilSaved(page);
+    }
+    await bo.peer.submitEdit("Bo", { op: "text", node, offset: 4, insert: "346" });
+    await expect(page.getByTestId("page-wait")).not.toBeEmpty();
+    await page.route("**/api/v1/edits", (route) => route.abort());
+    await Promise.all([page.waitForRequest("**/api/v1/edits"), page.keyboard.type("2")]);
+    await page.keyboard.type("5");
+
+    await peer.kill();
+    await peer.start();
+    await page.unrouteAll({ behavior: "wait" });
+
+    expect((await ann.listSides()).toSorted()).toEqual(["Use 125 Nm", "Use 346 Nm"]);
+  });
+}
+
+test("a user who never pauses gets a colleague's edit between two words", async ({
+  openRemoteTypists,
+}) => {
+  const [ann, bo] = await openRemoteTypists("Stop. Go");
+  await ann.selectText("Stop. Go|");
+  await ann.typeKeys(" o");
+  await bo.selectText("|Stop. Go ");
+  await bo.typeKeys("Wait. ");
+  await expect(ann.page.getByTestId("page-wait")).toContainText("A colleague has changed");
+  const hasArrived = async () => (await readTexts(ann.page))[0]!.startsWith("Wait.");
+
+  // Ann's clock is fixed, so no pause ends her burst.
+  let wordCount = 1;
+  for (; !(await hasArrived()); wordCount++) {
+    await ann.typeKeys("n");
+    expect(await hasArrived()).toBe(false);
+    await ann.typeKeys(" o");
+  }
+  await ann.typeKeys("n");
+
+  await expect(ann.page.getByTestId("page-wait")).toBeEmpty();
+  expect(await ann.readSectionText()).toBe(`Wait. Stop. Go${" on".repeat(wordCount)}`);
+});
+
+test("a catch-up is merged during a word, which stays whole", async ({ openRemoteTypists }) => {
+  const [ann, bo] = await openRemoteTypists("Use  Nm", "x");
+  const [node, other] = [await bo.peer.findNodeId("Use  Nm"), await bo.peer.findNodeId("x")];
+  await bo.peer.api.setOnline(false);
+  await ann.selectText("Use | Nm");
+  await ann.typeKeys("1");
+  await bo.peer.submitEdit("Bo", { op: "text", node, offset: 4, insert: "346" });
+  for (let count = 0; count < 400; count++) {
+    await bo.peer.submitEdit("Bo", { op: "text", node: other, offset: 0, insert: "x" });
+  }
+
+  await bo.peer.api.setOnline(true);
+  await expectTexts(ann.page, ["Use 346 Nm", "x".repeat(401)]);
+  await ann.typeKeys("27");
+  await ann.page.keyboard.press("Backspace");
+  await ann.typeKeys("5");
+
+  expect((await ann.listSides()).toSorted()).toEqual(["Use 125 Nm", "Use 346 Nm"]);
+});
+
+test("a line break in a cell waits for a colleague's number", async ({ openRemoteTypists }) => {
+  const [ann, bo] = await openRemoteTypists("Stop.");
+  await ann.peer.submitEdit("Ann", {
+    op: "insert",
+    parent: ann.id,
+    node: createTable(["Torque to"]),
+  });
+  await expectTexts(bo.page, ["Stop.", "Torque to"]);
+  await expectTexts(ann.page, ["Stop.", "Torque to"]);
+  await ann.selectText("Torque to|");
+  await bo.selectText("|Torque to");
+  await ann.typeKeys(" 12");
+  await bo.typeKeys("Max");
+  await bo.page.keyboard.press("Shift+Enter");
+  await expect(ann.page.getByTestId("page-wait")).not.toBeEmpty();
+
+  await ann.typeKeys("50 Nm");
+  await ann.endBursts();
+
+  await expectTexts(bo.page, ["Stop.", "Max", "Torque to 1250 Nm"]);
+});
+
+test("the keys of a single user wait for no request of a burst", async ({ openSection }) => {
+  const section = await openSection(createParagraph("Drain"));
+  const { page } = section;
+  await page.route("**/bursts/*", () => {});
+  await section.selectText("Drain|");
+
+  for (const key of [..." it", "Home", ..."Now "]) await page.keyboard.press(key);
+
+  expect(await readTexts(page)).toEqual(["Now Drain it"]);
+  await section.expectExport("para:Now Drain it");
+});
