@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
+import keel.peer.DeviceRenewal;
 import keel.peer.Endpoint;
 import keel.peer.JoinPage;
 import keel.peer.NoManualException;
@@ -157,6 +158,7 @@ final class ServeCommand implements Callable<Integer> {
   /** Without a manual or an invitation, asks for the invitation on a page. */
   private static Peer startPeer(PeerOptions options) throws IOException, InterruptedException {
     try {
+      DeviceRenewal.renewIdIfKeyIsMissing(options.dataDirectory());
       return Peer.start(options);
     } catch (NoManualException e) {
       try (JoinPage page = new JoinPage(options)) {

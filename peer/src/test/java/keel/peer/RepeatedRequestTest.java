@@ -3,10 +3,12 @@ package keel.peer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 import keel.core.NodeContent;
 import keel.formats.StagedImport;
 import org.junit.jupiter.api.Test;
@@ -33,6 +35,29 @@ class RepeatedRequestTest {
   }
 
   @Test
+  void copyWithAKeyOfItsOwnSavesARequestWhoseKeyItsOriginalHasUsed() throws Exception {
+    Path original = directory.resolve("original");
+    Path copy = directory.resolve("copy");
+    String request = "{'operations':[{'op':'insert','parent':'root','node':{'type':'para'}}]}";
+    PeerFixture first = PeerFixture.createManual(original);
+    PeerFixture.waitUntil("the first key", () -> Files.exists(original.resolve("copy-id")));
+    first.close();
+    copyFiles(original, copy);
+    Files.delete(copy.resolve("device.key"));
+    DeviceRenewal.renewIdIfKeyIsMissing(copy);
+
+    try (PeerFixture source = PeerFixture.startPeer(original, null);
+        PeerFixture renewed = PeerFixture.startPeer(copy, source.getInvitation())) {
+      JsonNode reply = source.sendPost("/edits", request).getJson();
+      renewed.waitUntilIdentical(source);
+
+      assertThat(renewed.sendPost("/edits", request).getJson()).isNotEqualTo(reply);
+      assertThat(renewed.getStatus().get("deviceId"))
+          .isNotEqualTo(source.getStatus().get("deviceId"));
+    }
+  }
+
+  @Test
   void largeRevertListsItsSkippedNodesAfterARestart() throws Exception {
     String request;
     JsonNode first;
@@ -54,6 +79,14 @@ class RepeatedRequestTest {
 
     try (PeerFixture peer = PeerFixture.startPeer(directory, null)) {
       assertThat(peer.sendPost("/reverts", request).getJson()).isEqualTo(first);
+    }
+  }
+
+  private static void copyFiles(Path source, Path target) throws IOException {
+    try (Stream<Path> files = Files.walk(source)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, target.resolve(source.relativize(file)));
+      }
     }
   }
 }
