@@ -26,6 +26,7 @@
 
 - **Found by:** an independent tester (a model), on real peers, with the source lost for good.
 - **Fix:** `keel salvage` lists each waiting edit with its content. `--merge` lowers the barriers to the edits that exist; the decoder still refuses an edit that names a missing id.
+- **Wrong guess:** That the tester's unrelated insert would merge. It was appended directly after the lost paragraph, and the merge refuses it; its text is only listed. If the lost edit is a relabel, the same insert merges and reaches the other peer.
 - **Not automatic:** The peer cannot tell a lost source from one that is offline, and the author had seen the missing edit, so showing theirs would break P3.
 - **Dropped:** At least 192 KB of recent history in every join. It would cover the tester's small manual, but a large one already gets 4 MB and has the same limit beyond that.
 - **Test:** `TableSpareTest.editsBehindLostOnesAreListedAndMergedOnRequestUnlessTheyNameOne`.
