@@ -134,6 +134,7 @@ abstract class EntryDecoder {
       case CROSSING -> readCrossing(id);
       case CROSSING_CONTEXT -> new Entry.CrossingContext(id, readKey(), readContext());
       case SEEN_ORDER -> readSeenOrder(id);
+      case WITHDRAWAL -> readWithdrawal(id);
       case SPLIT -> new Entry.SplitMarker(id, readId(), readId());
       case REPETITION -> new Entry.Repetition(id, readId(), readId());
       case RETRACTION -> new Entry.Retraction(id, readId());
@@ -230,6 +231,11 @@ abstract class EntryDecoder {
     long[] anchors = new long[2 * readCount()];
     Arrays.setAll(anchors, _ -> readId());
     return new Entry.SeenOrder(id, anchors, readContext(), readContext(), readInt(1) == 1);
+  }
+
+  private Entry readWithdrawal(long id) {
+    EntryKind entryKind = EntryKind.fromOrdinal(readInt(EntryKind.TEXT_BOUNDARY.ordinal()));
+    return new Entry.Withdrawal(id, entryKind, readId(), readSignedNumber(), readId(), readKey());
   }
 
   private Entry.ReleaseMarker readRelease(long id) {

@@ -192,6 +192,7 @@ abstract class EntryEncoder {
         writeContext(seen.context());
       }
       case SEEN_ORDER -> writeSeenOrder((Entry.SeenOrder) entry);
+      case WITHDRAWAL -> writeWithdrawal((Entry.Withdrawal) entry);
       case SPLIT -> {
         Entry.SplitMarker marker = (Entry.SplitMarker) entry;
         writeId(marker.placementId());
@@ -324,6 +325,14 @@ abstract class EntryEncoder {
     writeContext(order.context());
     writeContext(order.moves());
     writeNumber(order.isReordering() ? 1 : 0);
+  }
+
+  private void writeWithdrawal(Entry.Withdrawal withdrawal) {
+    writeNumber(withdrawal.entryKind().ordinal());
+    writeId(withdrawal.entryId());
+    writeSignedNumber(withdrawal.timestamp());
+    writeId(withdrawal.reference());
+    writeKey(withdrawal.key());
   }
 
   private void writeDeleteMarker(Entry.DeleteMarker marker) {

@@ -231,6 +231,13 @@ final class NodeTranscoder {
         fields.copyIds(otherIds, fields.copyVarint(otherNumbers), id);
         fields.copyVarint(otherNumbers);
       }
+      case WITHDRAWAL -> {
+        fields.copyVarint(otherNumbers);
+        fields.copyId(otherIds, id);
+        fields.copyVarint(otherNumbers);
+        fields.copyId(otherIds, id);
+        otherKeys.copyKey(id, 0, id);
+      }
       case SPLIT, JOIN_MARKER, REPETITION -> fields.copyIds(otherIds, 2, id);
       case SKIP, UNDO, RETRACTION -> fields.copyId(otherIds, id);
       case KEEP ->

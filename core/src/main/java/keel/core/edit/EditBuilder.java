@@ -171,6 +171,9 @@ public final class EditBuilder {
       if (!SpanDivider.maySeparateRows(requested)) {
         divideSpans(author, divider);
       }
+      if (baseVersion != null) {
+        repeatSeenSplits(baseVersion.listRequiredParts(requested));
+      }
       edit.baseVersion =
           switch (requested) {
             case Operation.Insert _, Operation.Move _, Operation.Delete _ -> baseVersion;
@@ -189,6 +192,13 @@ public final class EditBuilder {
     ConditionRecorder conditions = new ConditionRecorder(edit, workspace.tree(), baseVersion);
     conditions.recordChanges();
     OrderRecorder.recordOrder(edit, operations, conditions, this::finishTexts);
+  }
+
+  /** As after a concurrent edit, the undo of this one leaves the splits. */
+  private void repeatSeenSplits(List<Node> parts) {
+    edit.baseVersion = null;
+    edit.requestVersion = null;
+    edit.runWithoutInverses(() -> parts.forEach(splits::activatePart));
   }
 
   /** The copies have the present content, whatever the author of the request saw. */

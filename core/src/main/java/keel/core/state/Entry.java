@@ -185,6 +185,23 @@ public sealed interface Entry {
   }
 
   /**
+   * Describes the target, delete marker or boundary {@code entryId}, which an undo has removed from
+   * this node. No merge rule reads it; it tells what the author of a delayed request saw.
+   *
+   * @param timestamp that of the removed entry; for a boundary, that of the undo
+   * @param reference the family of a target, the member of a boundary, the host of a join, or else none
+   * @param key that of a target, or else that of the node
+   */
+  record Withdrawal(
+      long id, EntryKind entryKind, long entryId, long timestamp, long reference, int[] key)
+      implements Entry {
+    @Override
+    public EntryKind kind() {
+      return EntryKind.WITHDRAWAL;
+    }
+  }
+
+  /**
    * Overrides the weak delete markers that have not seen it. It is written when an empty node gets
    * text, and when a node with content gets another predecessor.
    *

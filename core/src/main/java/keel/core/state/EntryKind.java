@@ -36,6 +36,7 @@ public enum EntryKind {
   CHOICE,
   STATEMENT,
   SEEN_ORDER,
+  WITHDRAWAL,
   /** Held in a {@link Text}, not in the entry array. It stays last: its ordinal is not stored. */
   CHARACTER;
 

@@ -29,7 +29,7 @@ import keel.core.state.SiteTable;
  */
 public final class DeleteContext {
   /** A marker names its descendants, at about a byte each, up to the size of a whole manual. */
-  private static final int MAX_NAMED_NODE_COUNT = 1 << 19;
+  public static final int MAX_NAMED_NODE_COUNT = 1 << 19;
 
   private static final Set<EntryKind> CONTENT_KINDS =
       EnumSet.of(
@@ -103,6 +103,8 @@ public final class DeleteContext {
             || CONTENT_KINDS.contains(entry.kind())
             || (entry.kind() == EntryKind.DELETE && member.id != root)) {
           addId(entry.id());
+        } else if (entry.kind() == EntryKind.UNDO && member.id != root) {
+          idListener.accept(entry.id()); // The undo may have returned the member from elsewhere.
         }
       }
       if (textFamilies.add(member.textFamily)) {

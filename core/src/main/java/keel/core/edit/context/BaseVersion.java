@@ -1,5 +1,7 @@
 package keel.core.edit.context;
 
+import java.util.Objects;
+import java.util.Optional;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -193,13 +195,35 @@ public final class BaseVersion {
   private Destination findDestination(Id parentId, Position position) {
     Node parent = edit.getNode(parentId);
     Destination unchanged = new Destination(parentId, position);
+    if (parent.isUndonePart()) { // The request splits it off again.
+      Node sibling =
+          position instanceof Position.After after ? edit.getNode(after.sibling()) : null;
+      return sibling == null || !sibling.state.isVisible()
+          ? unchanged
+          : new Destination(
+              parentId, new Position.After(edit.sites.unpack(findLastAdjacentPart(sibling).id)));
+    }
     if (position instanceof Position.Last) {
+      Node undoneEnd = findUndoneEnd(parent, EntryKind.CHILD_BOUNDARY).orElse(null);
+      if (undoneEnd != null) {
+        Node owner = edit.nodes.resolveUndonePart(undoneEnd);
+        int[] end = undoneEnd.getBoundaryKey();
+        siblingKey = edit.getSeenTree().findGap(owner, end, PackedIds.NONE).keys().left();
+        return findDestinationBefore(owner, end);
+      }
       Node last = listParts(parent, EntryKind.CHILD_BOUNDARY).getLast();
       siblingKey = edit.getSeenTree().findLastGap(last).keys().left();
       return new Destination(edit.sites.unpack(last.id), position);
     }
-    if (!(position instanceof Position.After after) || parent.isUndonePart()) {
-      return unchanged;
+    if (!(position instanceof Position.After after)) {
+      // The author saw the text of a separated child before all children.
+      return listSeparatedTails(parent).stream()
+          .flatMap(tail -> listParts(tail, EntryKind.TEXT_BOUNDARY).stream())
+          .filter(tail -> tail.placement.family() == parent.childFamily)
+          .map(tail -> OrderKeys.getBoundAfter(tail.placement.key()))
+          .max((first, second) -> OrderKeys.compare(first, second, edit.sites))
+          .map(bound -> findDestinationBefore(parent, bound))
+          .orElse(unchanged);
     }
     Node sibling = edit.nodes.resolveUndonePart(edit.getNode(after.sibling()));
     Entry.Placement seen = findSeenPlacement(sibling);
@@ -210,8 +234,10 @@ public final class BaseVersion {
       seen = findLastAdjacentPart(sibling).placement;
     }
     siblingKey = seen.key();
-    Node owner = edit.nodes.getOwner(seen);
-    int[] bound = OrderKeys.getBoundAfter(seen.key());
+    return findDestinationBefore(edit.nodes.getOwner(seen), OrderKeys.getBoundAfter(seen.key()));
+  }
+
+  private Destination findDestinationBefore(Node owner, int[] bound) {
     for (int index = ChildLists.getRank(edit.nodes, owner, bound, PackedIds.NONE) - 1;
         index >= 0;
         index--) {
@@ -247,7 +273,7 @@ public final class BaseVersion {
     LongArrayList stack = LongArrayList.of(AnchorPair.listCarriers(nodes, descendant).getLast().id);
     while (!stack.isEmpty()) {
       Node node = nodes.getNode(stack.popLong());
-      if (containsId(node.id) && !containsId(node.placement.id())) {
+      if (containsId(node.id) && findSeenPlacement(node).id() != node.placement.id()) {
         ids.add(node.id);
       }
       stack.addAll(ChildLists.getVisibleChildren(nodes, node));
@@ -262,18 +288,124 @@ public final class BaseVersion {
         && !containsId(placement.id())) {
       placement = Candidates.getNext(node, placement);
     }
+    for (Entry.Withdrawal target : listWithdrawnEntries(node, EntryKind.TARGET)) {
+      if (target.timestamp() > placement.timestamp()) {
+        placement =
+            Entry.Placement.createTarget(
+                target.entryId(), target.timestamp(), target.reference(), target.key());
+      }
+    }
     return placement;
+  }
+
+  /** Returns the entries of {@code kind} that the author saw, and an unseen undo has removed. */
+  public List<Entry.Withdrawal> listWithdrawnEntries(Node holder, EntryKind kind) {
+    return Withdrawals.listAll(holder).stream()
+        .filter(each -> each.entryKind() == kind)
+        .filter(each -> containsId(each.entryId()) && !containsId(each.id()))
+        .toList();
+  }
+
+  /** Returns the nodes that the author saw joined to {@code host}, and an undo has separated. */
+  public List<Node> listSeparatedTails(Node host) {
+    return Joins.listConnectedFamilies(edit.nodes, host).stream()
+        .flatMap(family -> family.<Entry.Join>getList(EntryKind.JOIN).stream())
+        .map(Entry.Join::member)
+        .distinct()
+        .map(edit.nodes::findVisibleNode)
+        .filter(Objects::nonNull)
+        .filter(
+            tail ->
+                listWithdrawnEntries(tail, EntryKind.DELETE).stream()
+                    .anyMatch(marker -> marker.reference() == host.id))
+        .toList();
+  }
+
+  /** Returns whether the author saw {@code member}, and not as a part whose split was undone. */
+  boolean hasSeenSplit(Node member) {
+    if (!member.isPart() || !containsId(member.id)) {
+      return containsId(member.id);
+    }
+    EntryKind kind = member.getSplitKind();
+    Node family = edit.nodes.getNode(member.getFamily(kind));
+    return Withdrawals.listAll(family).stream()
+            .noneMatch(each -> each.reference() == member.id && containsId(each.id()))
+        || family.<Entry.Boundary>getList(kind).stream()
+            .anyMatch(copy -> copy.member() == member.id && containsId(copy.id()))
+        || listWithdrawnEntries(family, kind).stream()
+            .anyMatch(each -> each.reference() == member.id);
+  }
+
+  /**
+   * Returns the parts at which the author saw the nodes of {@code operation} end, and whose splits
+   * have been undone since. A concurrent edit would have kept those splits.
+   */
+  public List<Node> listRequiredParts(Operation operation) {
+    List<Node> parts = new ArrayList<>(0);
+    switch (operation) {
+      case Operation.Delete delete -> addUndoneEnds(delete.node(), Boundaries.KINDS, parts);
+      case Operation.Insert insert when insert.parent() != null ->
+          addUndoneAnchors(insert.parent(), insert.position(), parts);
+      case Operation.Move move -> {
+        addUndoneEnds(move.node(), Boundaries.KINDS, parts);
+        addUndoneAnchors(move.parent(), move.position(), parts);
+      }
+      default -> {}
+    }
+    return parts;
+  }
+
+  private void addUndoneAnchors(Id parent, Position position, List<Node> parts) {
+    addUndoneEnds(parent, List.of(EntryKind.TEXT_BOUNDARY), parts);
+    if (position instanceof Position.After after) {
+      addUndoneEnds(after.sibling(), Boundaries.KINDS, parts);
+    }
+  }
+
+  private void addUndoneEnds(Id id, List<EntryKind> kinds, List<Node> parts) {
+    Node node = edit.getNode(id);
+    for (EntryKind kind : kinds) {
+      List<Node> members =
+          kind == EntryKind.TEXT_BOUNDARY && node.state.isVisible()
+              ? Joins.listMembers(edit.nodes, node)
+              : List.of(node);
+      members.forEach(member -> findUndoneEnd(member, kind).ifPresent(parts::add));
+    }
+  }
+
+  /** Returns the part before which the author saw {@code member} end, if its split is undone. */
+  private Optional<Node> findUndoneEnd(Node member, EntryKind kind) {
+    List<Entry.Withdrawal> boundaries =
+        listWithdrawnEntries(edit.nodes.getNode(member.getFamily(kind)), kind);
+    if (boundaries.isEmpty()) {
+      return Optional.empty();
+    }
+    boolean isOfKind = member.isPart() && member.getSplitKind() == kind;
+    int[] start = isOfKind ? member.getBoundaryKey() : null;
+    List<Node> owners = listParts(isOfKind ? edit.nodes.resolveUndonePart(member) : member, kind);
+    return boundaries.stream()
+        .map(boundary -> edit.nodes.getNode(boundary.reference()))
+        .filter(part -> part.isUndonePart() && edit.keys.isOrdered(start, part.getBoundaryKey()))
+        .filter(
+            part ->
+                owners.stream().anyMatch(each -> each.id == edit.nodes.resolveUndonePart(part).id))
+        .min(
+            (first, second) ->
+                OrderKeys.compare(first.getBoundaryKey(), second.getBoundaryKey(), edit.sites));
   }
 
   private Node findLastAdjacentPart(Node node) {
     List<Node> parts = listParts(node, EntryKind.CHILD_BOUNDARY);
     parts.addAll(
         listParts(NodeText.of(edit.nodes, node).listMembers().getLast(), EntryKind.TEXT_BOUNDARY));
+    List<Node> tails = listSeparatedTails(node);
+    tails.forEach(tail -> parts.addAll(listParts(tail, EntryKind.TEXT_BOUNDARY)));
     Node last = node;
     for (Node part : parts) {
       // A part that has no target of its own is still behind the node that it was split from.
       if (part.state.isVisible()
-          && !part.hasKind(EntryKind.TARGET)
+          && (!part.hasKind(EntryKind.TARGET)
+              || (tails.contains(part) && part.equals(ChildLists.findSibling(edit.nodes, last, 1))))
           && part.placement.family() == node.placement.family()
           && edit.keys.isOrdered(last.placement.key(), part.placement.key())) {
         last = part;
@@ -287,7 +419,7 @@ public final class BaseVersion {
     BoundaryCopies boundaries = new BoundaryCopies(edit);
     List<Node> parts = new ArrayList<>(List.of(node));
     for (Entry.Boundary end = boundaries.findEnd(node, kind);
-        end != null && !containsId(end.member());
+        end != null && !hasSeenSplit(edit.nodes.getNode(end.member()));
         end = boundaries.findEnd(parts.getLast(), kind)) {
       parts.add(edit.nodes.getNode(end.member()));
     }

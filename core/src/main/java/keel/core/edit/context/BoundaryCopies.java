@@ -211,7 +211,7 @@ public record BoundaryCopies(EditContext edit) {
 
   private Entry.@Nullable Boundary findSeenEnd(Node node, EntryKind kind) {
     Entry.Boundary end = findEnd(node, kind);
-    while (end != null && !edit.hasSeen(end.member())) {
+    while (end != null && !edit.getSeenTree().hasSeenSplit(end.member())) {
       end = findEnd(edit.nodes.getNode(end.member()), kind);
     }
     return end;

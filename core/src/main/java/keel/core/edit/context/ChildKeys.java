@@ -49,7 +49,13 @@ public record ChildKeys(EditContext edit) {
                     crossing.isMove()
                         && crossing.isForward() == isForward
                         && !edit.hasSeen(crossing.id())
-                        && crossing.endsAt(ChildLists.getChildKey(edit.nodes, parent, index)));
+                        && crossing.endsAt(ChildLists.getChildKey(edit.nodes, parent, index)))
+        && !isAtSeenPosition(edit.nodes.getNode(parent.getChild(index)));
+  }
+
+  /** That is also the case after a move and its undo. */
+  private boolean isAtSeenPosition(Node node) {
+    return edit.hasSeen(node.id) && edit.getSeenTree().getPlacement(node).hasSamePosition(node.placement);
   }
 
   private int findPresentIndex(Node parent, Position position) {

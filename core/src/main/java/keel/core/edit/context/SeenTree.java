@@ -87,6 +87,11 @@ public record SeenTree(EditContext edit) {
         .anyMatch(part -> NodeViews.hasOwnContent(edit.nodes, part));
   }
 
+  /** Returns whether the author saw the boundary of {@code member} in effect. */
+  boolean hasSeenSplit(long member) {
+    return edit.baseVersion == null || edit.baseVersion.hasSeenSplit(edit.nodes.getNode(member));
+  }
+
   public boolean hasUnseenPart(Node node) {
     return Boundaries.KINDS.stream().anyMatch(kind -> listParts(node, kind).size() > 1);
   }
@@ -134,7 +139,7 @@ public record SeenTree(EditContext edit) {
     for (Node child : listCandidates(family, parts, key, excluded)) {
       Entry.Placement placement = getPlacement(child);
       if (child.id != excluded
-          && edit.hasSeen(child.id)
+          && hasSeenSplit(child.id)
           && isVisible(child)
           && placement.family() == family.id
           && new KeyRange(left, right).contains(placement.key(), edit.sites)) {
@@ -152,13 +157,13 @@ public record SeenTree(EditContext edit) {
 
   /** Returns the member in which the author saw the children of {@code member}. */
   private Node findFirstPart(Node member) {
-    if (edit.hasSeen(member.id)) {
+    if (hasSeenSplit(member.id)) {
       return member;
     }
     Boundaries boundaries =
         edit.nodes.getNode(member.childFamily).getBoundaries(EntryKind.CHILD_BOUNDARY);
     int index = boundaries.findMember(member.id);
-    while (index > 0 && !edit.hasSeen(boundaries.getMember(index))) {
+    while (index > 0 && !hasSeenSplit(boundaries.getMember(index))) {
       index--;
     }
     return index < 0 ? member : edit.nodes.getNode(boundaries.getMember(index));
@@ -205,7 +210,9 @@ public record SeenTree(EditContext edit) {
       Node child = edit.nodes.findVisibleNode(parent.getChild(index));
       if (child != null) {
         children.add(child);
-        if (child.id != excluded && edit.hasSeen(child.id) && edit.hasSeen(child.placement.id())) {
+        if (child.id != excluded
+            && hasSeenSplit(child.id)
+            && getPlacement(child).id() == child.placement.id()) {
           return;
         }
       }

@@ -97,6 +97,7 @@ public final class DeleteOperations {
   public boolean repeatDelete(Node node, Inverse.RepeatDelete delete) {
     if (node.isUndonePart()
         || wasRestoredSince(node, delete.marker())
+        || new ForeignContent(edit, delete.prior().context()).hasMoved(node, delete.marker())
         || !canHideAgain(node, delete.prior())) {
       return false;
     }

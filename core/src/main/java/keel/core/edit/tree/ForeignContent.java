@@ -1,5 +1,6 @@
 package keel.core.edit.tree;
 
+import keel.core.state.EntryKind;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -39,6 +40,12 @@ record ForeignContent(EditContext edit, long[] priorContext) {
     return (isForeign(root.placement.id())
             && !root.placement.hasSamePosition(root.getInitialPlacement()))
         || isInSubtree(root, node -> isInNode(node) || isRevised(node));
+  }
+
+  /** Returns whether others have moved {@code root} without {@code marker} having seen that. */
+  boolean hasMoved(Node root, Entry.DeleteMarker marker) {
+    return root.<Entry.Placement>getEffectiveList(EntryKind.TARGET).stream()
+        .anyMatch(target -> isForeign(target.id()) && !marker.covers(target.id()));
   }
 
   private boolean isRevised(Node node) {

@@ -231,17 +231,20 @@ public final class MoveOperations {
 
   /** Records that the placement {@code placementId}, or its undo, moves the joined members too. */
   private void markCarriedMembers(NodeText text, long placementId) {
-    for (NodeText.Segment segment : text.listJoinedSegments()) {
-      if (edit.getSeenTree().hasUnseenJoin(segment.member())) {
-        continue;
-      }
+    List<Node> members = new ArrayList<>();
+    text.listJoinedSegments().forEach(segment -> members.add(segment.member()));
+    members.removeIf(edit.getSeenTree()::hasUnseenJoin);
+    if (edit.baseVersion != null) {
+      members.addAll(edit.baseVersion.listSeparatedTails(text.getNode()));
+    }
+    for (Node member : members) {
       // A new marker survives the concurrent separation that removes the earlier one.
-      Entry.JoinMarker earlier = Joins.findCarriedMarker(segment.member());
+      Entry.JoinMarker earlier = Joins.findCarriedMarker(member);
       if (earlier != null) {
-        edit.removeEntry(segment.member().id, earlier.id());
+        edit.removeEntry(member.id, earlier.id());
       }
       edit.insertEntry(
-          segment.member().id, Entry.JoinMarker.createCarried(edit.createId(), placementId));
+          member.id, Entry.JoinMarker.createCarried(edit.createId(), placementId));
     }
   }
 

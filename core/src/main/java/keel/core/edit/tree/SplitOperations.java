@@ -1,5 +1,6 @@
 package keel.core.edit.tree;
 
+import keel.core.edit.context.Withdrawals;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
 import java.util.List;
@@ -501,6 +502,7 @@ public final class SplitOperations {
           .filter(member -> member.childFamily != previous.childFamily)
           .forEach(member -> crossings.removeSplitOfJoinedText(member, part));
     }
+    new Withdrawals(edit).recordRemoval(family, boundary);
     for (Entry.Boundary copy : family.<Entry.Boundary>getList(boundary.kind())) {
       if (copy.member() == part.id) {
         edit.removeEntry(family.id, copy.id());

@@ -1,7 +1,8 @@
 package keel.core.edit.tree;
 
+import keel.core.edit.context.Withdrawals;
+import keel.core.edit.context.SeenSubtree;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -180,9 +181,11 @@ public final class TreeEntries {
     long id = edit.createId();
     if (base != null
         && !(base.containsSubtree(tree, node)
+            && base.listSeparatedTails(node).isEmpty()
             && copies.getExtent(node).contains(extent, edit.sites))) {
+      long[] named = new SeenSubtree(edit, base, node).listNamedNodes();
       return new Entry.DeleteMarker(
-          id, edit.timestamp, base.createDeleteContext(), extent, LongArrays.EMPTY_ARRAY, isWeak);
+          id, edit.timestamp, base.createDeleteContext(), extent, named, isWeak);
     }
     DeleteContext context = tree.prepareDelete(node);
     retainedRoots.addAll(context.getRetainedRoots());
@@ -224,6 +227,7 @@ public final class TreeEntries {
 
   /** Removes a target or delete marker of {@code node}, as if it had never been written. */
   void withdrawEntry(Node node, Entry.Ranged entry) {
+    new Withdrawals(edit).recordRemoval(node, entry);
     copies.removeEntry(node, entry);
   }
 
@@ -232,7 +236,7 @@ public final class TreeEntries {
     if (target.kind() == EntryKind.TARGET
         && edit.isByUndoingAuthor(target.id())
         && isRemovable(node, target, copies.getExtent(node))) {
-      copies.removeEntry(node, target);
+      withdrawEntry(node, target);
     }
   }
 
@@ -346,6 +350,11 @@ public final class TreeEntries {
         }
       }
       UndoneMoves.listRecords(node).forEach(undo -> ids.add(undo.id()));
+      if (edit.baseVersion != null) {
+        edit.baseVersion
+            .listWithdrawnEntries(node, EntryKind.TARGET)
+            .forEach(target -> ids.add(target.entryId()));
+      }
       for (Entry entry : node.getEffectiveEntries()) {
         if (entry.kind() == EntryKind.TARGET
             || entry.kind() == EntryKind.DELETE
