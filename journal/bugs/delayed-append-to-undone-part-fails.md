@@ -3,5 +3,5 @@
 - **Found by:** the seeded test below.
 - **Symptom:** The request failed with an integer overflow.
 - **Cause:** The last gap was searched in a part that has no key range.
-- **Fix:** The position is left as it is, as the request splits the part off again.
+- **Fix:** The request splits the part off again before it looks for the position.
 - **Test:** `DelayedRequestPropertiesTest.delayedRequestHasTheWordsAndOrderOfAnOfflineEdit`.

@@ -143,10 +143,16 @@ public sealed interface Operation {
   /**
    * As {@link Undo}, for any edits of any peer; {@link keel.core.revert.RevertPlanner} makes it.
    *
+   * @param editSizes the number of {@code inverses} of each edit, in their order
    * @param isReverted whether one of those edits has spent an id
    */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  record Revert(byte[] inverses, int inverseCount, Predicate<Id> isReverted) implements Operation {}
+  record Revert(byte[] inverses, List<Integer> editSizes, Predicate<Id> isReverted)
+      implements Operation {
+    public int inverseCount() {
+      return editSizes.stream().mapToInt(Integer::intValue).sum();
+    }
+  }
 
   /** Replaces the occurrences that the label and the text of {@code node} have at this point. */
   record Replace(Id node, NodePlanner replacement) implements Operation {}

@@ -178,15 +178,28 @@ public final class RowCopies {
         .orElse(null);
   }
 
-  /** Returns whether {@code node} is a visible copy that has changed since its creation. */
+  /** Returns whether {@code node} is a visible copy that has changed, or whose source has. */
   public static boolean isChangedCopy(NodeSource nodes, Node node) {
     if (!isVisibleCopy(node)) {
       return false;
     }
     RowCopies row = new RowCopies(nodes, node);
     return !row.copies
-        .hashContent(row.entry)
-        .equals(row.entry.attributes().get(EntryCopies.COPY_HASH));
+            .hashContent(row.entry)
+            .equals(row.entry.attributes().get(EntryCopies.COPY_HASH))
+        || row.hasChangedVisibleSource();
+  }
+
+  private boolean hasChangedVisibleSource() {
+    Id id = Id.parse(EntryCopies.getSourceId(entry));
+    Node source =
+        id == null || nodes.sites.findIndex(id.site()) < 0
+            ? null
+            : nodes.findVisibleNode(nodes.sites.pack(id));
+    return source != null
+        && !copies
+            .hashContent(NodeViews.createView(nodes, source))
+            .equals(copies.hashContent(entry));
   }
 
   /**

@@ -1,7 +1,11 @@
 package keel.core.edit;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import keel.core.DocumentView;
 import keel.core.Edit;
 import keel.core.Id;
@@ -119,7 +123,7 @@ public final class EditBuilder {
     texts = new TextOperations(edit, revisions, marks, sides);
     cursors = new CursorOperations(edit, revisions, texts, marks);
     workspace.revisions().cursors.removeAbortedStates(workspace.version());
-    textReverter = new TextReverter(edit, texts, marks, sides);
+    textReverter = new TextReverter(edit, texts, marks, sides, this::applyInverse);
     conflicts =
         new ConflictOperations(
             edit,
@@ -180,7 +184,9 @@ public final class EditBuilder {
             default -> null;
           };
       Operation operation =
-          baseVersion == null ? requested : baseVersion.transformOperation(requested);
+          baseVersion == null
+              ? requested
+              : baseVersion.transformOperation(requested, this::getActiveNode);
       for (Operation pin : pinner.listPins(operation)) {
         edit.runWithoutInverses(() -> applyOperation(author, pin));
       }
@@ -188,6 +194,7 @@ public final class EditBuilder {
       applyWithImpliedChanges(author, operation);
     }
     divideSpans(author, divider);
+    textReverter.reportSkippedParagraphs();
     sides.closeDeferredSides();
     ConditionRecorder conditions = new ConditionRecorder(edit, workspace.tree(), baseVersion);
     conditions.recordChanges();
@@ -448,42 +455,52 @@ public final class EditBuilder {
               || (id.site() == undone.site() && id.counter() <= undone.counter())
               || (name != null && (name.equals(author) || name.equals(undoneAuthor)));
         };
-    if (new MergedCells(edit, workspace.view()).wouldDeleteChangedCopy(inverses)) {
-      edit.reportSkipped(inverses.getFirst().node());
-      return;
-    }
     CopiedCellReverter copiedCells =
         new CopiedCellReverter(edit, workspace.view(), workspace.tables(), inverses);
-    applyInverses(inverses);
+    applyInverses(inverses, List.of(inverses.size()));
     copiedCells.reportOutdatedCopies();
   }
 
-  private void applyInverses(List<Inverse> inverses) {
-    MergedCells mergedCells = new MergedCells(edit, workspace.view());
-    if (mergedCells.wouldDropOrDuplicateValue(inverses)) {
-      edit.reportSkipped(inverses.getFirst().node());
-      return;
+  /** Reverts the last edit first. Each has as many {@code inverses} as {@code editSizes} says. */
+  private void applyInverses(List<Inverse> inverses, List<Integer> editSizes) {
+    Set<Inverse> remaining = Collections.newSetFromMap(new IdentityHashMap<>());
+    remaining.addAll(
+        textReverter.startUndo(
+            withdrawal.withdrawSides(
+                inverses,
+                id ->
+                    workspace
+                        .undoHistory()
+                        .isUndoneBy(requestedOperations, edit.sites.unpack(id), edit.sites))));
+    List<Inverse> applied = new ArrayList<>();
+    int end = inverses.size();
+    for (int size : editSizes.reversed()) {
+      List<Inverse> steps =
+          inverses.subList(end - size, end).stream().filter(remaining::contains).toList();
+      applied.addAll(revertEdit(steps).reversed());
+      end -= size;
     }
-    List<Id> restoredEntries = mergedCells.listRestoredEntries(inverses);
-    List<Inverse> remaining =
-        withdrawal.withdrawSides(
-            inverses,
-            id ->
-                workspace
-                    .undoHistory()
-                    .isUndoneBy(requestedOperations, edit.sites.unpack(id), edit.sites));
-    textReverter.startUndo(remaining).reversed().forEach(this::applyInverse);
-    for (Inverse inverse : inverses) {
+    for (Inverse inverse : applied.reversed()) {
       if (inverse instanceof Inverse.RevertDelete
           || inverse instanceof Inverse.RevertMove
           || inverse instanceof Inverse.RepeatMove) {
         moves.confirmPosition(edit.nodes.getNode(inverse.node()));
       }
     }
+  }
+
+  /** Applies the {@code inverses} of one edit, and returns those that no table has rejected. */
+  private List<Inverse> revertEdit(List<Inverse> inverses) {
+    MergedCells mergedCells = new MergedCells(edit, workspace.view());
+    List<Inverse> steps = mergedCells.skipUnsafeTables(inverses);
+    List<Id> restoredEntries = mergedCells.listRestoredEntries(steps);
+    textReverter.startEdit(steps);
+    steps.reversed().forEach(this::applyInverse);
     restoreSpanRows(restoredEntries);
-    for (Id copy : mergedCells.listRedoneCopies(inverses)) {
+    for (Id copy : mergedCells.listRedoneCopies(steps)) {
       edit.runWithoutInverses(() -> applyOperation("", SpanWitnesses.markExtended(copy)));
     }
+    return steps;
   }
 
   private void restoreSpanRows(List<Id> restoredEntries) {
@@ -499,7 +516,7 @@ public final class EditBuilder {
     textReverter.extendSidesForDigits(inverses);
     CopiedCellReverter copiedCells =
         new CopiedCellReverter(edit, workspace.view(), workspace.tables(), inverses);
-    applyInverses(inverses);
+    applyInverses(inverses, revert.editSizes());
     copiedCells.updateCopies(operation -> applyOperation("", operation));
     copiedCells.reportOutdatedCopies();
   }
@@ -541,7 +558,7 @@ public final class EditBuilder {
       case Inverse.JoinText join -> revertTextSplit(node, join.family());
       case Inverse.RevertValues change -> reportUndo(node, values.revertValues(node, change));
       case Inverse.RevertSplice splice -> textReverter.revertSplice(node, splice);
-      case Inverse.RevertBreak change -> textReverter.revertBreak(node, change, this::applyInverse);
+      case Inverse.RevertBreak change -> textReverter.revertBreak(node, change);
       case Inverse.RevertResize resize -> textReverter.revertResize(node, resize);
       case Inverse.RevertMark mark ->
           textReverter.revertMark(node, mark.markup(), mark.wasInserted());

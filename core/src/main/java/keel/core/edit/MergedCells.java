@@ -1,6 +1,9 @@
 package keel.core.edit;
 
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 import keel.core.Conflict;
 import keel.core.DocumentView;
 import keel.core.Id;
@@ -44,8 +47,29 @@ record MergedCells(EditContext edit, DocumentView view) {
     return List.of();
   }
 
-  /** Returns whether {@code inverses} undo a move, and delete a copy that has changed since. */
-  boolean wouldDeleteChangedCopy(List<Inverse> inverses) {
+  /**
+   * Returns the {@code inverses} of one edit without those in each table where they would drop,
+   * duplicate or change the value of a merged cell. It reports such a table's first node.
+   */
+  List<Inverse> skipUnsafeTables(List<Inverse> inverses) {
+    Set<Inverse> skipped = Collections.newSetFromMap(new IdentityHashMap<>(0));
+    for (List<Inverse> group : TableInverses.groupByTable(edit.nodes, inverses)) {
+      if (wouldDeleteChangedCopy(group)
+          || wouldSeparateColumns(group)
+          || wouldRestoreCopyBesideSource(group)
+          || wouldRestoreSourceBesideCopy(group)) {
+        edit.reportSkipped(group.getFirst().node());
+        skipped.addAll(group);
+      }
+    }
+    return inverses.stream().filter(inverse -> !skipped.contains(inverse)).toList();
+  }
+
+  /**
+   * Returns whether {@code inverses} undo a move, and delete a copy that has changed since, or
+   * whose source has.
+   */
+  private boolean wouldDeleteChangedCopy(List<Inverse> inverses) {
     // A redo of several edits may itself contain the change of the copy.
     boolean hasSplice = inverses.stream().anyMatch(Inverse.RevertSplice.class::isInstance);
     return inverses.stream().anyMatch(Inverse.RevertMove.class::isInstance)
@@ -91,13 +115,6 @@ record MergedCells(EditContext edit, DocumentView view) {
             .filter(inverse -> RowCopies.isVisibleCopy(edit.nodes.getNode(inverse.node())))
             .map(inverse -> edit.sites.unpack(inverse.node()))
             .toList();
-  }
-
-  /** Returns whether {@code inverses} would drop or duplicate the value of a merged cell. */
-  boolean wouldDropOrDuplicateValue(List<Inverse> inverses) {
-    return wouldSeparateColumns(inverses)
-        || wouldRestoreCopyBesideSource(inverses)
-        || wouldRestoreSourceBesideCopy(inverses);
   }
 
   /** The undo of a row's deletion also withdraws its author's later ones, but not their copies. */

@@ -87,11 +87,15 @@ public final class EditSubjects {
     return current.sites.getDeviceId(current.sites.findIndex(edit.site()));
   }
 
-  /** Returns whether {@code edit} is a part of the one that created the manual. */
+  /**
+   * Returns whether {@code edit} is a part of the one that created the manual, or the one without
+   * an author by which that site deleted the content that was imported as deleted.
+   */
   public boolean isCreation(Edit edit) {
     int siteIndex = PackedIds.getSiteIndex(rootId);
     return edit.site() == current.sites.getSite(siteIndex)
-        && edit.timestamp() == current.sites.getStartTimestamp(siteIndex);
+        && (edit.timestamp() == current.sites.getStartTimestamp(siteIndex)
+            || edit.getEncodedAuthor().isEmpty());
   }
 
   /**

@@ -60,7 +60,10 @@ final class InverseRecorder implements StepSink {
   private final LongSet invertedIds = new LongOpenHashSet();
   private final LongSet createdIds = new LongOpenHashSet();
 
-  /** The attribute names that each node had before this edit changed one. */
+  /** The node and the name of each value that this edit has removed. */
+  private final Set<List<Object>> replacedNames = new HashSet<>(0);
+
+  /** The attribute names that the author saw on each node before this edit changed one. */
   private final Long2ObjectMap<Set<String>> formerAttributes = new Long2ObjectOpenHashMap<>();
 
   /**
@@ -370,7 +373,13 @@ final class InverseRecorder implements StepSink {
 
   /** Consecutive steps on one label or attribute are one change. */
   private void recordValue(Node node, Entry.Value value, Runnable step) {
-    formerAttributes.computeIfAbsent(node.id, _ -> NodeViews.getAttributes(node).keySet());
+    formerAttributes.computeIfAbsent(
+        node.id, _ -> new HashSet<>(NodeViews.getAttributes(node).keySet()));
+    if (node.findEntry(value.id()) >= 0) {
+      replacedNames.add(List.of(node.id, value.name()));
+    } else if (!replacedNames.contains(List.of(node.id, value.name()))) {
+      formerAttributes.get(node.id).remove(value.name()); // Any present value is concurrent.
+    }
     if (node.findEntry(value.id()) < 0) {
       insertedValues.add(value);
     } else if (!node.getValues(value.kind()).stream()

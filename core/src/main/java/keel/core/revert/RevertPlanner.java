@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -57,6 +58,9 @@ public final class RevertPlanner {
 
   /** For each of {@link #inverses}, the timestamp of its edit. */
   private final IdentityHashMap<Inverse, Long> timestamps = new IdentityHashMap<>();
+
+  /** For each of {@link #inverses} that belongs to one edit, the id of that. */
+  private final IdentityHashMap<Inverse, Id> editIds = new IdentityHashMap<>();
 
   /** The nodes whose inverses need the replay, and the edits of them that it has yet to reach. */
   private final LongSet replayedIds;
@@ -121,6 +125,7 @@ public final class RevertPlanner {
     } else if (outline.canReplayOn(replay.getNodes())) {
       List<Inverse> recorded = InverseRecorder.replayEdit(current, replay, edit, outline);
       recorded.forEach(inverse -> addInverse(inverse, edit.timestamp()));
+      recorded.forEach(inverse -> editIds.put(inverse, edit.getId()));
       recorded.forEach(inverse -> revertDeletionsFirst(inverse, edit));
       remainingEdits.remove(edit.getId());
     }
@@ -234,8 +239,16 @@ public final class RevertPlanner {
   }
 
   private Operation createOperation(List<Inverse> selected) {
+    List<Integer> editSizes = new ArrayList<>();
+    for (int start = 0, end = 1; end <= selected.size(); end++) {
+      if (end == selected.size()
+          || !Objects.equals(editIds.get(selected.get(start)), editIds.get(selected.get(end)))) {
+        editSizes.add(end - start);
+        start = end;
+      }
+    }
     return new Operation.Revert(
-        InverseEncoder.encode(selected, sites), selected.size(), createRevertedTest(firstCounters));
+        InverseEncoder.encode(selected, sites), editSizes, createRevertedTest(firstCounters));
   }
 
   /** Static, because an operation must not keep the replay alive. */

@@ -189,7 +189,8 @@ public sealed interface Entry {
    * this node. No merge rule reads it; it tells what the author of a delayed request saw.
    *
    * @param timestamp that of the removed entry; for a boundary, that of the undo
-   * @param reference the family of a target, the member of a boundary, the host of a join, or else none
+   * @param reference the family of a target, the member of a boundary, the host of a join, or else
+   *     none
    * @param key that of a target, or else that of the node
    */
   record Withdrawal(

@@ -666,7 +666,7 @@ class TableTest {
   }
 
   /** Returns the edit that an undo of the command names. */
-  private static Id commitPlan(Peer peer, TablePlan plan) {
+  static Id commitPlan(Peer peer, TablePlan plan) {
     if (!plan.pins().isEmpty()) {
       peer.commitEdit(plan.pins());
     }
@@ -678,7 +678,11 @@ class TableTest {
   }
 
   static String renderGrid(Peer peer) {
-    return readGrid(peer).rows().stream()
+    return renderGrid(readGrid(peer));
+  }
+
+  static String renderGrid(Grid grid) {
+    return grid.rows().stream()
         .map(
             row ->
                 row.cells().stream()

@@ -1,7 +1,5 @@
 package keel.core.edit.context;
 
-import java.util.Objects;
-import java.util.Optional;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -12,7 +10,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import keel.core.Id;
 import keel.core.InvalidOperationException;
@@ -141,8 +142,12 @@ public final class BaseVersion {
     return bounds.toLongArray();
   }
 
-  /** Restates the destination of an insert or move in the current tree. */
-  public Operation transformOperation(Operation operation) {
+  /**
+   * Restates the destination of an insert or move in the current tree.
+   *
+   * @param activator returns the node with an id, split off again if its split has been undone
+   */
+  public Operation transformOperation(Operation operation, Function<Id, Node> activator) {
     siblingKey = null;
     edit.requestVersion =
         switch (operation) {
@@ -154,13 +159,14 @@ public final class BaseVersion {
           default -> edit.baseVersion;
         };
     if (operation instanceof Operation.Insert insert && insert.parent() != null) {
-      Destination destination = findDestination(insert.parent(), insert.position());
+      Destination destination =
+          findDestination(activator.apply(insert.parent()), insert.position());
       return new Operation.Insert(destination.parent, destination.position, insert.content());
     }
     if (!(operation instanceof Operation.Move move)) {
       return operation;
     }
-    Destination destination = findDestination(move.parent(), move.position());
+    Destination destination = findDestination(activator.apply(move.parent()), move.position());
     for (EntryKind kind : Boundaries.KINDS) {
       for (Node part : listParts(edit.getNode(move.node()), kind)) {
         if (edit.nodes.isAncestorOrSelf(part, edit.getNode(destination.parent))) {
@@ -192,17 +198,8 @@ public final class BaseVersion {
             : gap.right());
   }
 
-  private Destination findDestination(Id parentId, Position position) {
-    Node parent = edit.getNode(parentId);
-    Destination unchanged = new Destination(parentId, position);
-    if (parent.isUndonePart()) { // The request splits it off again.
-      Node sibling =
-          position instanceof Position.After after ? edit.getNode(after.sibling()) : null;
-      return sibling == null || !sibling.state.isVisible()
-          ? unchanged
-          : new Destination(
-              parentId, new Position.After(edit.sites.unpack(findLastAdjacentPart(sibling).id)));
-    }
+  private Destination findDestination(Node parent, Position position) {
+    Destination unchanged = new Destination(edit.sites.unpack(parent.id), position);
     if (position instanceof Position.Last) {
       Node undoneEnd = findUndoneEnd(parent, EntryKind.CHILD_BOUNDARY).orElse(null);
       if (undoneEnd != null) {

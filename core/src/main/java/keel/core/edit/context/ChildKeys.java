@@ -55,7 +55,8 @@ public record ChildKeys(EditContext edit) {
 
   /** That is also the case after a move and its undo. */
   private boolean isAtSeenPosition(Node node) {
-    return edit.hasSeen(node.id) && edit.getSeenTree().getPlacement(node).hasSamePosition(node.placement);
+    return edit.hasSeen(node.id)
+        && edit.getSeenTree().getPlacement(node).hasSamePosition(node.placement);
   }
 
   private int findPresentIndex(Node parent, Position position) {

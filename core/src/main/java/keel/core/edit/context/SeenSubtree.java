@@ -60,7 +60,8 @@ public record SeenSubtree(EditContext edit, BaseVersion base, Node root) {
         return true;
       }
       Entry.Placement placement = base.findSeenPlacement(node);
-      Entry.Withdrawal marker = base.listWithdrawnEntries(node, EntryKind.DELETE).stream().findFirst().orElse(null);
+      Entry.Withdrawal marker =
+          base.listWithdrawnEntries(node, EntryKind.DELETE).stream().findFirst().orElse(null);
       if (placement.family() == PackedIds.NONE
           || (marker != null && marker.reference() == PackedIds.NONE)
           || hasUndescribedUndo(node)) {

@@ -128,7 +128,7 @@ public final class UndoHistory {
       byte[] inverses = findInverses(edit);
       int count = inverses == null ? 0 : new ByteReader(inverses).readCount();
       if (inverses != null && count >= minCount) {
-        return new Operation.Revert(inverses, count, createIdTest(edit, sites));
+        return new Operation.Revert(inverses, List.of(count), createIdTest(edit, sites));
       }
     }
     return operation;

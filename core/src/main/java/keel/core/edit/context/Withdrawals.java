@@ -1,12 +1,12 @@
 package keel.core.edit.context;
 
-import keel.core.tree.Joins;
 import java.util.Comparator;
 import java.util.List;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.Node;
 import keel.core.state.PackedIds;
+import keel.core.tree.Joins;
 
 /** Writes the {@link Entry.Withdrawal withdrawals}, which a {@link BaseVersion} reads. */
 public record Withdrawals(EditContext edit) {

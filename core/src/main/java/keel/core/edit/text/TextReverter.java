@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import keel.core.NodeState;
 import keel.core.conflict.TextConflicts;
@@ -19,6 +20,8 @@ import keel.core.paragraph.TextDifference;
 import keel.core.state.Entry;
 import keel.core.state.Inverse;
 import keel.core.state.Node;
+import keel.core.state.Run;
+import keel.core.state.SiteTable;
 import keel.core.state.Text;
 import keel.core.text.Markups;
 import keel.core.text.TextRange;
@@ -37,14 +40,35 @@ public final class TextReverter {
    */
   private record Reverted(SplicedRange range, Text replaced, Inverse.RevertSplice splice) {}
 
+  /** A paragraph break before {@code member} that this undo has added or removed. */
+  private record RevertedBreak(Node member, Inverse.RevertBreak inverse) {}
+
+  /** What this request has done in one text: the families that joins connect. */
+  private static final class TextState {
+    /** The steps since the last change of a break. */
+    final List<Reverted> reverted = new ArrayList<>();
+
+    @Nullable SplicedRange lastSkipped;
+    @Nullable Reverted lastSkippedStep;
+  }
+
   private final EditContext edit;
   private final UndoDisputes disputes;
   private final TextOperations texts;
   private final SideOperations sideOperations;
   private final MarkReverter marks;
-  private final List<Reverted> reverted = new ArrayList<>();
-  private @Nullable SplicedRange lastSkipped;
-  private @Nullable Reverted lastSkippedStep;
+  private final Consumer<Inverse> applier;
+  private final Map<Long, TextState> statesByFamily = new HashMap<>();
+
+  /** The latest break of each text in the edit that is being reverted. */
+  private final Map<TextState, RevertedBreak> revertedBreaks = new HashMap<>();
+
+  /** By its restored characters, the latest step that has reverted a mere removal. */
+  private final Map<String, Reverted> revertedRemovals = new HashMap<>();
+
+  /** The members whose text is skipped. A later step can still separate or join them. */
+  private final List<LongSupplier> skippedMembers = new ArrayList<>();
+
   private final Map<Long, List<SplicedRange>> skippedRanges = new HashMap<>();
 
   /** The removed characters of each splice whose undo this request has skipped. */
@@ -53,8 +77,14 @@ public final class TextReverter {
   /** By family, the last splice of the undone edit, until the undo reaches it. */
   private final Map<Long, Inverse.RevertSplice> nextSplices = new HashMap<>();
 
+  /** {@code applier} applies the steps of a break. */
   public TextReverter(
-      EditContext edit, TextOperations texts, MarkOperations marks, SideOperations sides) {
+      EditContext edit,
+      TextOperations texts,
+      MarkOperations marks,
+      SideOperations sides,
+      Consumer<Inverse> applier) {
+    this.applier = applier;
     this.edit = edit;
     disputes = new UndoDisputes(edit);
     this.texts = texts;
@@ -90,9 +120,14 @@ public final class TextReverter {
         .anyMatch(version -> !Words.hasDigit(version.text()));
   }
 
-  /** Starts the undo of one edit, and returns those of its {@code inverses} that it must apply. */
+  /** Starts an undo or revert, and returns those of its {@code inverses} that it must apply. */
   public List<Inverse> startUndo(List<Inverse> inverses) {
-    List<Inverse> steps = disputes.skipDisputedChoices(inverses);
+    return disputes.skipDisputedChoices(inverses);
+  }
+
+  /** Call it before the {@code steps} that revert one edit. */
+  public void startEdit(List<Inverse> steps) {
+    revertedBreaks.clear();
     for (Inverse step : steps) {
       if (step instanceof Inverse.RevertSplice splice) {
         nextSplices.put(splice.node(), splice);
@@ -102,7 +137,24 @@ public final class TextReverter {
         nextSplices.clear(); // It may change the paragraph of an earlier splice.
       }
     }
-    return steps;
+  }
+
+  /** Call it after the last undo of the request. */
+  public void reportSkippedParagraphs() {
+    skippedMembers.forEach(
+        member -> edit.reportSkipped(Joins.findHost(edit.nodes, member.getAsLong())));
+    skippedMembers.clear();
+  }
+
+  private TextState getState(Node member) {
+    TextState state = statesByFamily.get(member.textFamily);
+    if (state == null) {
+      state = new TextState();
+      for (Node family : Joins.listConnectedFamilies(edit.nodes, member)) {
+        statesByFamily.put(family.id, state);
+      }
+    }
+    return state;
   }
 
   public void revertSplice(Node family, Inverse.RevertSplice splice) {
@@ -111,9 +163,11 @@ public final class TextReverter {
     SplicedRange range = SplicedRange.of(family, splice.removed(), splice.inserted(), edit.sites);
     Text current = family.text.slice(range.getStart(), range.getEnd());
     Reverted last = new Reverted(range, current, splice);
+    TextState state = getState(family);
+    List<Reverted> reverted = state.reverted;
     if (isUnchanged(range, splice)
         && !hasChangedNumberMarks(range, splice)
-        && (lastSkippedStep == null || !areAdjacent(lastSkippedStep, last))) {
+        && (state.lastSkippedStep == null || !areAdjacent(state.lastSkippedStep, last))) {
       if (current.length() == 0 && (reverted.isEmpty() || !areAdjacent(reverted.getLast(), last))) {
         new EqualChanges(edit).keepOtherRemoval(range, splice.removed());
       }
@@ -127,9 +181,12 @@ public final class TextReverter {
         ranges.updateSides();
       }
       reverted.add(last);
+      if (splice.inserted().length() == 0) {
+        revertedRemovals.put(splice.removed().getCharacters(), last);
+      }
       return;
     }
-    lastSkippedStep = last;
+    state.lastSkippedStep = last;
     skippedRanges.computeIfAbsent(family.id, _ -> new ArrayList<>()).add(range);
     List<Reverted> kept = new ArrayList<>(List.of(last));
     while (!reverted.isEmpty() && areAdjacent(reverted.getLast(), last)) {
@@ -140,9 +197,43 @@ public final class TextReverter {
     for (Reverted step : kept) {
       marks.restoreMarks(step.range.family(), step.replaced);
       unrestoredTexts.add(step.splice.removed().getCharacters());
-      edit.reportSkipped(step.range.locateStart(edit.nodes).text().node());
+      skippedMembers.add(step.range::getFirstMember);
     }
-    lastSkipped = lastSkipped == null ? range : range.extendOver(lastSkipped);
+    repeatAdjacentBreak(state, range);
+    state.lastSkipped = state.lastSkipped == null ? range : range.extendOver(state.lastSkipped);
+  }
+
+  /**
+   * Repeats the break that the same edit made at the {@code skipped} range, with its other splices
+   * there. Nobody has seen the words that a part of that edit would leave.
+   */
+  private void repeatAdjacentBreak(TextState state, SplicedRange skipped) {
+    RevertedBreak change = revertedBreaks.get(state);
+    if (change == null || !touchesBreak(skipped, change.member)) {
+      return;
+    }
+    revertedBreaks.remove(state);
+    repeatConnectedSteps(
+        state.reverted.stream()
+            .map(Reverted::range)
+            .filter(range -> touchesBreak(range, change.member))
+            .toList(),
+        state.reverted);
+    edit.inverses.remove(edit.inverses.lastIndexOf(change.inverse));
+    edit.runWithoutInverses(() -> change.inverse.steps().reversed().forEach(applier));
+  }
+
+  private boolean touchesBreak(SplicedRange range, Node member) {
+    TextLocation point = TextLocation.ofStart(edit.nodes, member);
+    TextLocation start = range.locateStart(edit.nodes);
+    TextLocation end = range.locateEnd(edit.nodes);
+    Node previous = findParagraphBefore(member);
+    return (start.text().node() == point.text().node()
+            && start.offset() <= point.offset()
+            && point.offset() <= end.offset())
+        || (previous != null
+            && end.text().node() == previous.id
+            && end.offset() == end.text().length());
   }
 
   /**
@@ -156,18 +247,30 @@ public final class TextReverter {
   }
 
   /**
-   * Removes again the text that the previous step restored, if {@code node}, whose insert stays,
-   * has a copy of it. The undone edits then moved that text into {@code node}.
+   * Removes again a text that this request has restored, if {@code node}, whose insert stays, was
+   * created with it and still has it. The undone edits then moved that text into {@code node}.
    */
   public void repeatMovedRemoval(Node node) {
-    Reverted step = reverted.isEmpty() ? null : reverted.getLast();
-    if (step != null
-        && step.splice.inserted().length() == 0
-        && node.text.getCharacters().contains(step.splice.removed().getCharacters())) {
-      repeatSplice(reverted.removeLast());
-      marks.restoreMarks(step.range.family(), step.replaced);
-      edit.reportSkipped(step.range.locateStart(edit.nodes).text().node());
+    String initial = readInitialCharacters(node.text);
+    Reverted step =
+        node.text.getCharacters().contains(initial) ? revertedRemovals.remove(initial) : null;
+    List<Reverted> reverted = step == null ? List.of() : getState(step.range.family()).reverted;
+    if (step != null && !reverted.isEmpty() && reverted.getLast().equals(step)) {
+      repeatConnectedSteps(List.of(step.range), reverted);
+      skippedMembers.add(step.range::getFirstMember);
     }
+  }
+
+  private static String readInitialCharacters(Text text) {
+    StringBuilder characters = new StringBuilder();
+    int index = 0;
+    for (Run run : text.getRuns()) {
+      if (run.getSiteIndex() == SiteTable.INITIAL_SITE) {
+        characters.append(text.substring(index, index + run.length()));
+      }
+      index += run.length();
+    }
+    return characters.toString();
   }
 
   private void repeatSplice(Reverted step) {
@@ -186,9 +289,9 @@ public final class TextReverter {
 
   public void reset() {
     marks.reset();
-    reverted.clear();
-    lastSkipped = null;
-    lastSkippedStep = null;
+    statesByFamily.clear();
+    revertedBreaks.clear();
+    revertedRemovals.clear();
     skippedRanges.clear();
     unrestoredTexts.clear();
   }
@@ -242,8 +345,10 @@ public final class TextReverter {
     }
   }
 
-  public void revertBreak(Node member, Inverse.RevertBreak change, Consumer<Inverse> applier) {
+  public void revertBreak(Node member, Inverse.RevertBreak change) {
     edit.texts.openText(member);
+    TextState state = getState(member);
+    List<Reverted> reverted = state.reverted;
     WordContext words = findSurroundingsOfStart(member);
     WordContext earlier = new WordContext(change.before(), change.after());
     if (!reverted.isEmpty()
@@ -251,18 +356,24 @@ public final class TextReverter {
         && Joins.isDeletedAfterJoin(edit.nodes, member)) {
       // The join stays, so the text that this undo has restored would form a word across it.
       while (!reverted.isEmpty()) {
+        skippedMembers.add(reverted.getLast().range::getFirstMember);
         repeatSplice(reverted.removeLast());
       }
-      edit.reportSkipped(Joins.findHost(edit.nodes, member));
+      skippedMembers.add(() -> member.id);
       return;
     }
     List<Reverted> earlierSteps = List.copyOf(reverted);
     if (words.keepsWordOf(earlier)
         && (member.state != NodeState.LIVE || words.keepsQuantityOf(earlier))) {
       reverted.clear(); // The break is safe between the present words, so those must stay.
+      int start = edit.inverses.size();
       changeBreak(() -> change.steps().reversed().forEach(applier));
+      if (edit.inverses.size() == start + 1
+          && edit.inverses.getLast() instanceof Inverse.RevertBreak inverse) {
+        revertedBreaks.put(state, new RevertedBreak(member, inverse));
+      }
     } else {
-      edit.reportSkipped(Joins.findHost(edit.nodes, member));
+      skippedMembers.add(() -> member.id);
     }
     if (change.steps().stream().anyMatch(Inverse.SeparateText.class::isInstance)
         && Joins.isJoined(edit.nodes, member)
@@ -302,7 +413,7 @@ public final class TextReverter {
       }
     }
     List<Reverted> repeated = steps.reversed().stream().filter(connected::contains).toList();
-    reverted.removeAll(repeated);
+    repeated.forEach(step -> getState(step.range.family()).reverted.remove(step));
     repeated.forEach(this::repeatSplice);
     for (Reverted step : repeated) {
       marks.restoreMarks(step.range.family(), step.replaced);
@@ -310,12 +421,16 @@ public final class TextReverter {
   }
 
   private WordContext findSurroundingsOfStart(Node member) {
-    Node previous = null;
-    if (member.state == NodeState.LIVE) {
-      previous = new ChildKeys(edit).findPreviousSibling(member);
-      previous = previous == null ? edit.nodes.getParent(member) : previous;
+    return TextLocation.findSurroundingsOfBreak(edit.nodes, findParagraphBefore(member), member);
+  }
+
+  /** Returns null if {@code member} is no paragraph of its own. */
+  private @Nullable Node findParagraphBefore(Node member) {
+    if (member.state != NodeState.LIVE) {
+      return null;
     }
-    return TextLocation.findSurroundingsOfBreak(edit.nodes, previous, member);
+    Node previous = new ChildKeys(edit).findPreviousSibling(member);
+    return previous == null ? edit.nodes.getParent(member) : previous;
   }
 
   /** Removing and restoring a mark at {@code markRange} would change how it nests. */
@@ -395,7 +510,7 @@ public final class TextReverter {
   private boolean hasSkippedStepInParagraph(SplicedRange range) {
     long host = range.locateStart(edit.nodes).text().node();
     return Stream.concat(
-            Stream.ofNullable(lastSkipped),
+            Stream.ofNullable(getState(range.family()).lastSkipped),
             skippedRanges.getOrDefault(range.family().id, List.of()).stream())
         .anyMatch(
             skipped ->
@@ -404,6 +519,7 @@ public final class TextReverter {
   }
 
   private boolean adjoinsSkipped(SplicedRange range) {
+    SplicedRange lastSkipped = getState(range.family()).lastSkipped;
     return lastSkipped != null && lastSkipped.adjoins(range, edit.nodes);
   }
 }

@@ -1,6 +1,5 @@
 package keel.core.edit.tree;
 
-import keel.core.state.EntryKind;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -11,6 +10,7 @@ import keel.core.edit.context.EditContext;
 import keel.core.edit.context.KeyFactory;
 import keel.core.paragraph.NodeText;
 import keel.core.state.Entry;
+import keel.core.state.EntryKind;
 import keel.core.state.Node;
 import keel.core.state.NodeSource;
 import keel.core.state.PackedIds;

@@ -243,8 +243,7 @@ public final class MoveOperations {
       if (earlier != null) {
         edit.removeEntry(member.id, earlier.id());
       }
-      edit.insertEntry(
-          member.id, Entry.JoinMarker.createCarried(edit.createId(), placementId));
+      edit.insertEntry(member.id, Entry.JoinMarker.createCarried(edit.createId(), placementId));
     }
   }
 

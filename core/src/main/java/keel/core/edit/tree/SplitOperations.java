@@ -1,6 +1,5 @@
 package keel.core.edit.tree;
 
-import keel.core.edit.context.Withdrawals;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
 import java.util.List;
@@ -21,6 +20,7 @@ import keel.core.edit.context.ChildKeys;
 import keel.core.edit.context.EditContext;
 import keel.core.edit.context.KeyInterval;
 import keel.core.edit.context.TextCursor;
+import keel.core.edit.context.Withdrawals;
 import keel.core.history.FormatOneSplits;
 import keel.core.paragraph.NodeText;
 import keel.core.paragraph.NodeViews;

@@ -1,7 +1,5 @@
 package keel.core.edit.tree;
 
-import keel.core.edit.context.Withdrawals;
-import keel.core.edit.context.SeenSubtree;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -17,6 +15,8 @@ import keel.core.edit.context.Arguments;
 import keel.core.edit.context.BaseVersion;
 import keel.core.edit.context.BoundaryCopies;
 import keel.core.edit.context.EditContext;
+import keel.core.edit.context.SeenSubtree;
+import keel.core.edit.context.Withdrawals;
 import keel.core.state.Boundaries;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
