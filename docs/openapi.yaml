@@ -2388,10 +2388,11 @@ components:
     HullMarking:
       allOf: [{ $ref: "#/components/schemas/Summary" }]
       type: object
-      required: [hulls, isExcludable]
+      required: [hulls, isExcludable, startsStep]
       properties:
         hulls: { type: array, description: Empty for all hulls, items: { type: string } }
         isExcludable: { type: boolean, description: False if a filter keeps the node for every hull }
+        startsStep: { type: boolean, description: "True for the first block of a numbered step, after its warnings and notes" }
     RevocationRequest:
       type: object
       required: [adminKey, devices, lostSince]

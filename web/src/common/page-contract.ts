@@ -127,6 +127,8 @@ export interface Page {
   readonly requestedSection: NodeId;
   /** Returns what the user has typed that the peer has not confirmed. */
   getUnsavedText(): string;
+  /** Returns whether the selection reaches from one paragraph, step or cell into another. */
+  hasMultipleBlocksSelected(): boolean;
   /** Moves keyboard focus to the caret. */
   focusEditor(): void;
   /** The automatic number of the open section, such as "2.4"; called again when it changes. */

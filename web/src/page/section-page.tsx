@@ -193,6 +193,11 @@ export class SectionPage implements Page {
     return this.reporter.getUnsavedText();
   }
 
+  hasMultipleBlocksSelected(): boolean {
+    const range = this.editor.getRange();
+    return !!range && range[0].node !== range[1].node;
+  }
+
   focusEditor(): void {
     this.editor.view.focus();
     this.editor.flushInput();

@@ -82,3 +82,69 @@ test("an author marks a step, and the other hull's page, search, print and expor
   await peer.kill();
   expect(await runKeel(...command)).toBe(fromRunningPeer);
 });
+
+test("a step is marked with its leading caution, one at a time, and does not name the file", async ({
+  startPeers,
+  openEditor,
+}) => {
+  const manual = createManual({
+    type: "procedure",
+    children: [
+      {
+        type: "step",
+        children: [{ type: "caution", text: "Heavy." }, createParagraph("Lift 88.")],
+      },
+      { type: "step", children: [createParagraph("Lower.")] },
+    ],
+  });
+  const [peer] = await startPeers(manual, 1);
+  const page = await openEditor(peer, "Ada", await peer.findNodeId("Pumps"));
+  const text = page.getByRole("textbox", { name: "Section text" });
+  await text.getByText("Lift 88.").click();
+  await text.getByText("Lower.").click({ modifiers: ["Shift"] });
+  await page.getByRole("button", { name: "Hulls" }).click();
+  const dialog = page.getByRole("dialog", { name: "Hulls" });
+  for (const hull of ["H-101", "H-102"]) {
+    await dialog.getByLabel("New hull").fill(hull);
+    await dialog.getByRole("button", { name: "Add" }).click();
+    await expect(dialog.getByRole("button", { name: `Remove ${hull}` })).toBeVisible();
+  }
+  await expect(dialog).toContainText("Several blocks are selected.");
+  await expect(dialog.getByRole("button", { name: "Mark" })).toHaveCount(0);
+  await dialog.getByRole("button", { name: "Close" }).click();
+
+  await text.getByText("Heavy.").click();
+  await text.getByText("Lift 88.").click();
+  await page.getByRole("button", { name: "Hulls" }).click();
+  await expect(dialog.getByLabel("Content to mark").locator("option:checked")).toContainText(
+    "step:",
+  );
+  await dialog.getByRole("checkbox", { name: "H-101" }).check();
+  await dialog.getByRole("button", { name: "Mark" }).click();
+  await expect(text).toContainText("[condition: H-101]");
+
+  const form = await openExportDialog(page, { Output: "Web page (HTML)", Hull: "H-102" });
+  await form.getByLabel("Content").selectOption({ label: "Heavy." });
+  const download = await downloadExport(form);
+  expect(download.suggestedFilename()).toBe("1.1 Pumps - procedure - Current draft - H-102.html");
+  const html = await readFile(await download.path(), "utf8");
+  expect(html).toMatch(/\[Not for hull H-102\][^]*Heavy/);
+  expect(html).not.toContain("Lift 88.");
+});
+
+test("the condition of a row stands in a cell that no other row shares", async ({
+  startPeers,
+  openEditor,
+}) => {
+  const first = [
+    { type: "entry", text: "Casing", attributes: { morerows: "1" } },
+    { type: "entry", text: "50 Nm" },
+  ];
+  const rows = [
+    { type: "row", attributes: { condition: "H-101" }, children: first },
+    { type: "row", children: [{ type: "entry", text: "55 Nm" }] },
+  ];
+  const [peer] = await startPeers(createManual({ type: "table", children: rows }), 1);
+  const page = await openEditor(peer, "Ada", await peer.findNodeId("Pumps"));
+  await expect(page.locator("td", { hasText: "[condition: H-101]" })).toContainText("50 Nm");
+});

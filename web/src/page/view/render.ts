@@ -222,10 +222,7 @@ export class PageRenderer {
   private renderSimpleRow(row: PageNode, layout: SimpleLayout, level: number): Node {
     const { before = "", after = "" } = row.presentation ?? {};
     const cells: { tag: string; dom: DomAttributes; content: Node[] }[] = [];
-    const pending = [
-      ...renderNotices(row),
-      ...renderWords(`${before} ${row.label} ${row.text}`.trim(), undefined),
-    ];
+    const pending: Node[] = [];
     const addCell = (content: Node[], tag = "td", dom: DomAttributes = {}) => {
       const blocks = [...pending.splice(0), ...content];
       cells.push({
@@ -248,6 +245,15 @@ export class PageRenderer {
       else pending.push(...content);
       addMissing(child.id);
     }
+    const leading = [
+      ...renderNotices(row),
+      ...renderWords(`${before} ${row.label} ${row.text}`.trim(), undefined),
+    ];
+    if (cells.length === 0) pending.unshift(...leading);
+    else
+      cells[findOwnCellIndex(cells.map(({ dom }) => Number(dom.rowspan ?? 1)))]!.content.unshift(
+        ...leading,
+      );
     if (cells.length === 0 && pending.length > 0) addCell([]);
     cells.at(-1)?.content.push(...pending, ...renderWords(after, undefined));
     return schema.nodes.row.create(
@@ -259,11 +265,13 @@ export class PageRenderer {
   private renderRow(table: PageNode, row: PageNode, isHeader: boolean, level: number): Node[] {
     const inputs: unknown[] = [isHeader, row.state];
     const { before = "", after = "" } = row.presentation ?? {};
+    const ownIndex = findOwnCellIndex(row.cells!.map((cell) => cell.rowSpan));
     const cells = row.cells!.map((cell, index) => {
       const content = cell.entries.flatMap((id) =>
         this.renderNode(this.model.nodes.get(id)!, level),
       );
-      if (index === 0) content.unshift(...renderNotices(row), ...renderWords(before, undefined));
+      if (index === ownIndex)
+        content.unshift(...renderNotices(row), ...renderWords(before, undefined));
       if (index === row.cells!.length - 1)
         content.push(...renderWords(after, undefined), ...renderMissing(row, () => true));
       const warning = describeCellConflict(table, cell);
@@ -366,6 +374,11 @@ function renderWords(text: string, link: Link | undefined): Node[] {
 
 function renderFootnotes(footnotes: Footnote[] = []): Node[] {
   return footnotes.map(({ number, text }) => createStub("page-footnote", `${number} ${text}`));
+}
+
+/** In a cell that other rows share, the condition of a row would seem to be theirs. */
+function findOwnCellIndex(rowSpans: number[]): number {
+  return rowSpans.indexOf(Math.min(...rowSpans));
 }
 
 function renderNotices({ presentation }: PageNode): Node[] {

@@ -72,7 +72,12 @@ export function ExportForm(props: { workspace: Workspace; view: StateView; onDon
     });
     if (output !== "print") {
       const extension = format === "site" ? "site.zip" : format;
-      const name = `${formatTitle(node)} - ${formatState(view.state, releases)}${view.hull ? ` - ${view.hull}` : ""}.${extension}`;
+      // An untitled procedure is named by its first step, which may be another hull's.
+      const isNamedByStep = view.hull && !node.isSection && node.number === "";
+      const title = isNamedByStep
+        ? `${formatTitle(result.value!.section)} - procedure`
+        : formatTitle(node);
+      const name = `${title} - ${formatState(view.state, releases)}${view.hull ? ` - ${view.hull}` : ""}.${extension}`;
       saveFile(await response.blob(), name);
     } else if (!(await printDocument(await response.text()))) {
       return setProgress({ error: TOO_LONG_MESSAGE });

@@ -15,6 +15,8 @@ interface Marking extends NodeSummary {
   hulls: string[];
   /** False if a filter keeps the node for every hull. */
   isExcludable: boolean;
+  /** True for the first block of a numbered step, after its warnings and notes. */
+  startsStep: boolean;
 }
 
 type SaveChange = (path: string, fields: object) => Promise<boolean>;
@@ -54,8 +56,9 @@ export function HullSelect(props: {
 
 /** The caret's paragraph stands for its row or note, or for the step that it starts. */
 function findDefaultMarking(path: Marking[]): Marking | undefined {
-  const isUnit = ({ type, number, isSection, title }: Marking) =>
+  const isUnit = ({ type, number, isSection, title }: Marking, index: number) =>
     /^(row|note|caution|warning)$/.test(type) ||
+    (index === 1 && path[0]!.startsStep) ||
     (number !== "" && !isSection && title === path[0]!.title);
   return path.find(isUnit) ?? path[0];
 }
@@ -70,6 +73,7 @@ function MarkingFields(props: {
   const marking = props.path.find(({ id }) => id === chosenNode) ?? findDefaultMarking(props.path);
   if (!marking) return <p>Open a section, or put the caret in a step, to mark it.</p>;
   const checked = (chosenHulls ?? marking.hulls).filter((hull) => props.hulls.includes(hull));
+  const removedHulls = marking.hulls.filter((hull) => !props.hulls.includes(hull));
   const toggleHull = (hull: string) =>
     setChosenHulls(
       checked.includes(hull) ? checked.filter((other) => other !== hull) : [...checked, hull],
@@ -107,6 +111,8 @@ function MarkingFields(props: {
         ))}
       </div>
       <p>
+        {removedHulls.length > 0 &&
+          `It is marked for the removed ${removedHulls.join(", ")}; Mark replaces that. `}
         {checked.length === 0
           ? "With no hull checked, it applies to all hulls."
           : marking.isExcludable
@@ -170,6 +176,7 @@ function HullList({ hulls, saveChange }: { hulls: string[]; saveChange: SaveChan
 function HullForm(props: { workspace: Workspace; section: NodeId; onDone: () => void }) {
   const { workspace, section, onDone } = props;
   const [error, setError] = useState<string>();
+  const [hasMultipleBlocks] = useState(() => workspace.page?.hasMultipleBlocksSelected());
   const hulls = useHulls(workspace, PRESENT_STATE);
   const markings = useQuery(workspace, async () => {
     await workspace.page?.waitUntilSaved();
@@ -207,7 +214,13 @@ function HullForm(props: { workspace: Workspace; section: NodeId; onDone: () => 
     <>
       <div class="export-fields">
         {canEdit && hulls && <HullList hulls={hulls} saveChange={saveChange} />}
-        {canEdit && !!hulls?.length && markings.value && (
+        {canEdit && !!hulls?.length && hasMultipleBlocks && (
+          <p>
+            Several blocks are selected. To mark content, put the caret in one step, row or
+            paragraph at a time.
+          </p>
+        )}
+        {canEdit && !!hulls?.length && !hasMultipleBlocks && markings.value && (
           <MarkingFields
             path={markings.value}
             hulls={hulls}

@@ -29,7 +29,11 @@ import java.util.stream.Collectors;
 import keel.core.Id;
 import keel.core.NodeContent;
 import keel.core.NodeView;
+import keel.core.Operation;
 import keel.core.document.Document;
+import keel.core.document.DocumentSnapshot;
+import keel.formats.comparison.ChangeBars;
+import keel.formats.comparison.Comparison;
 import keel.formats.jsonl.ExportScope;
 import keel.formats.picture.BlobSource;
 import keel.formats.presentation.Hulls;
@@ -287,6 +291,104 @@ class HullFilterTest {
   }
 
   @Test
+  void conditionOfASpannedRowStandsInItsOwnCell() throws IOException {
+    Document document =
+        importChapter(
+            """
+            <informaltable><tgroup cols='3'><tbody>
+            <row condition='H1'><entry morerows='1'>Casing</entry><entry>50 Nm</entry><entry morerows='1'>Grease</entry></row>
+            <row><entry>55 Nm</entry></row></tbody></tgroup></informaltable>
+            """);
+
+    assertThat(readExports(document).get(ExportFormat.HTML))
+        .contains("Casing 50 Nm [condition: H1] Grease 55 Nm");
+  }
+
+  @Test
+  void omissionLeavesNoBareNumberAndRenumbersNoContinuedList() throws IOException {
+    Document document =
+        importChapter(
+            """
+            <orderedlist condition='H1'><listitem><para>Shim.</para></listitem></orderedlist>
+            <orderedlist continuation='continues'>
+            <listitem><caution><para>Heavy.</para></caution><para condition='H1'>Shim.</para></listitem>
+            <listitem><para>Lift.</para></listitem></orderedlist>
+            """);
+    Map<ExportFormat, String> texts = readExports(document);
+
+    assertThat(List.of(texts.get(ExportFormat.HTML), texts.get(ExportFormat.XML)))
+        .allMatch(text -> text.endsWith("2. Caution Heavy. [Not for hull H2] 3. Lift."));
+  }
+
+  @Test
+  void changeBarQuotesADeletedStepWithItsCondition() throws IOException {
+    Document document =
+        importChapter(
+            "<procedure><step condition='H1'><para>11 bar</para></step><step><para>Light.</para></step></procedure>");
+    DocumentSnapshot before = document.createSnapshot();
+    List<Id> steps = SourceFixture.listIds(document, "step");
+    applyEdit(document, new Operation.Delete(steps.getFirst()));
+    ChangeBars bars =
+        new ChangeBars(
+            new Comparison(before, document.createSnapshot(), document.getRootId(), _ -> true),
+            "A");
+
+    assertThat(bars.findNotice(document.getNode(steps.getLast()).parent(), steps.getLast()))
+        .isEqualTo("[Deleted: “11 bar” [condition: H1]]");
+  }
+
+  @Test
+  void ditaHullHasItsOwnKeywordAndEachTopicThatItsEntriesName() throws Exception {
+    Document document =
+        importSources(
+            "map.ditamap",
+            formatMap(
+                """
+                <keydef keys='torque'><topicmeta><keywords><keyword product='H1'>50 Nm</keyword>
+                <keyword product='H2'>80 Nm</keyword></keywords></topicmeta></keydef>
+                <keydef keys='winch' href='Winch.dita'/>
+                <topichead navtitle='Tug' product='H1'><topicref href='Winch.dita'/><topicref href='Tank.dita'/></topichead>
+                <topicref href='Tank.dita'><topicref href='Fit.dita'/></topicref>
+                <reltable><relrow><relcell><topicref href='Fit.dita'/></relcell>
+                <relcell><topicref href='Winch.dita'/></relcell></relrow></reltable>
+                """),
+            "Winch.dita",
+            formatTopic("Winch", "<p>Wire.</p>"),
+            "Tank.dita",
+            formatTopic("Tank", "<note type='warning'>Gas.</note><p>Harness.</p>"),
+            "Fit.dita",
+            formatTopic(
+                "Fit", "<p>Use <keyword keyref='torque'/>. See <xref href='Tank.dita'/>.</p>"));
+    Map<ExportFormat, String> texts = readExports(document);
+    List<Path> files =
+        XmlFixture.writeFiles(
+            XmlFixture.readArchive(exportBytes(document, ExportFormat.ZIP, null)),
+            directory.resolve("h2"));
+    texts.put(
+        ExportFormat.ZIP,
+        SourceFixture.printText(XmlFixture.importDocument(directory.resolve("h2/map.ditamap"))));
+
+    assertThat(texts.get(ExportFormat.JSONL)).contains("Gas.", "Harness.");
+    texts.remove(ExportFormat.JSONL);
+    assertThat(texts)
+        .allSatisfy(
+            (format, text) ->
+                assertThat(text)
+                    .as("%s", format)
+                    .containsSubsequence(
+                        "2 Tank",
+                        "Gas.",
+                        "Harness.",
+                        "2.1 Fit",
+                        "80 Nm",
+                        "[for hull H2 in Section 2")
+                    .doesNotContain("50 Nm", "Wire"));
+    Id fit = new ManualTree(document).findSection(findNode(document, "Fit")).id();
+    assertThat(new String(exportBytes(document, ExportFormat.HTML, fit), UTF_8)).contains("Gas.");
+    XmlFixture.assertValidDita(files);
+  }
+
+  @Test
   void publicationDoesNotListAnExcludedModule() throws IOException {
     String content = "<description><para>%s</para></description>";
     Document document =
@@ -321,6 +423,8 @@ class HullFilterTest {
         .hasMessageContainingAll("H4", "[H1, H2, H3]");
     assertThatThrownBy(() -> Hulls.planListing(document, "H 4", true))
         .hasMessageContaining("without spaces");
+    assertThatThrownBy(() -> Hulls.planListing(document, "h1", true))
+        .hasMessageContaining("only in case");
     applyEdit(document, Hulls.planListing(document, "H2", false));
     assertThatThrownBy(() -> exportText(document, ExportFormat.JSONL))
         .hasMessageContainingAll("H2", "[H1, H3]");

@@ -39,4 +39,28 @@ class MixedContentExportTest {
         .extracting(NodeView::text)
         .containsSubsequence("Torque 25", "5 bolts");
   }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void referenceNamesTheNumberThatAnS1000dStepHasInTheExport(
+      boolean isDita, @TempDir Path directory) throws IOException {
+    Document document =
+        SourceFixture.importSources(
+            directory,
+            isDita ? "map.ditamap" : "book.xml",
+            isDita ? SourceFixture.formatMap("") : SourceFixture.formatBook(""));
+    String steps =
+        """
+        <procedure><mainProcedure><proceduralStep><para>Stop.</para>
+        <proceduralStep id='valve'><para>Close.</para></proceduralStep></proceduralStep>
+        <proceduralStep><para>Repeat <internalRef internalRefId='valve'/>.</para></proceduralStep>
+        </mainProcedure></procedure>
+        """;
+    SourceFixture.addSources(
+        document, directory, "pump.xml", XmlFixture.formatModule("040", "001", steps));
+    String exported = XmlFixture.exportText(document, ExportFormat.XML);
+
+    assertThat(SourceFixture.printText(SourceFixture.importSources(directory, "b.xml", exported)))
+        .containsPattern("1\\. Stop\\. a\\. Close\\. 2\\. Repeat (Step )?1\\.a\\.$");
+  }
 }

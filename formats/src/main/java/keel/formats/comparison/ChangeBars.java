@@ -137,7 +137,10 @@ public final class ChangeBars {
       String verb =
           Comparison.findVisibleNode(after, node.id()) == null ? "Deleted: " : "Moved elsewhere: ";
       String summary = baseline.summarizeNode(node).text();
-      notice.add(verb + (summary.isEmpty() ? node.type() : "“" + summary + "”"));
+      notice.add(
+          verb
+              + (summary.isEmpty() ? node.type() : "“" + summary + "”")
+              + baseline.formatSummaryConditions(node));
     }
     if (removed.size() > MAX_QUOTED_COUNT) {
       notice.add("and " + (removed.size() - MAX_QUOTED_COUNT) + " more");

@@ -11,10 +11,13 @@ import java.util.regex.Pattern;
 import keel.core.Conflict;
 import keel.core.Id;
 import keel.core.NodeView;
+import keel.formats.presentation.HullFilter;
 import keel.formats.presentation.ManualTree;
 import keel.formats.presentation.Presentation;
 import keel.formats.presentation.Presenter;
 import keel.formats.presentation.Role;
+import keel.formats.schema.ElementType;
+import keel.formats.schema.Schema;
 import keel.formats.xml.DitaReferences;
 import keel.formats.xml.InlineContent;
 import keel.formats.xml.Reserved;
@@ -89,7 +92,7 @@ final class ElementFactory {
   /** The exported section, or its topic, which repeats the conditions of its ancestors. */
   private @Nullable Id noticeHolder;
 
-  /** The exported section, topic or body that is yet to get the preceding warnings. */
+  /** The exported section, topic or body whose content starts with the preceding warnings. */
   private @Nullable Id warningHolder;
 
   ElementFactory(ManualIndex index, PictureElements pictures) {
@@ -118,7 +121,9 @@ final class ElementFactory {
       appendPrecedingWarnings(parent, nodes);
     } else {
       noticeHolder = Objects.requireNonNullElse(tree.findTopic(node), node).id();
-      warningHolder = noticeHolder;
+      if (!index.precedingWarnings.isEmpty() || !index.listIncompleteAncestors(node).isEmpty()) {
+        selectWarningHolder(node);
+      }
     }
     appendNode(node, parent, new Context(presenter), nodes);
     parent.setChildren(nodes);
@@ -140,24 +145,22 @@ final class ElementFactory {
         });
   }
 
-  /**
-   * Appends the preceding warnings if the content of the exported section starts before {@code
-   * child}, which is null at the end of {@code node}.
-   */
-  private void appendWarningsAtStart(
-      NodeView node, @Nullable NodeView child, XmlNode element, List<XmlNode> children) {
-    if (!node.id().equals(warningHolder)) {
-      return;
-    } else if (child != null
-        && tree.isTransparent(child)
-        && !presenter.hullFilter.isExcluded(child)
-        && presenter.findReusedNode(child) == null) {
-      warningHolder = child.id();
-    } else if (child == null
-        || (presenter.isPrintedContent(child) && !FRONT_MATTER.matcher(child.type()).matches())) {
-      warningHolder = null;
-      appendPrecedingWarnings(element, children);
+  /** Makes the content of {@code section}, its topic or its body start with the warnings. */
+  private void selectWarningHolder(NodeView section) {
+    NodeView holder = section;
+    while (presenter.findReusedNode(holder) == null
+        && index.readChildren(holder.id()).stream().filter(this::isContent).findFirst().orElse(null)
+            instanceof NodeView first
+        && tree.isTransparent(first)
+        && !presenter.hullFilter.isExcluded(first)) {
+      holder = first;
     }
+    warningHolder = holder.id();
+    expandIfReference(holder);
+  }
+
+  private boolean isContent(NodeView child) {
+    return presenter.isPrintedContent(child) && !FRONT_MATTER.matcher(child.type()).matches();
   }
 
   private void appendNode(NodeView node, XmlNode parent, Context context, List<XmlNode> siblings) {
@@ -194,13 +197,90 @@ final class ElementFactory {
               warnings.addAll(
                   presented.createNotices(warning.listConditionNotices(id), parent.scope));
             });
+    HullFilter filter = context.presenter.hullFilter;
+    if (!filter.needsNotice(node)) {
+      siblings.addAll(warnings);
+      appendSectionPlaceholders(node, parent, siblings);
+      return;
+    }
+    XmlNode notice = createParagraph(filter.formatNotice(), parent);
+    boolean isNative = context.reuseDepth == 0 && !layout.isPresented(node);
+    if (isNative && node.type().equals("cmd")) {
+      notice.name = "cmd";
+    }
+    warnings.add(targetVocabulary == Vocabulary.S1000D ? warnings.size() : 0, notice);
     if (presenter.isNumberedItem(node)) {
-      XmlNode notice = createParagraph(context.presenter.hullFilter.formatNotice(), parent);
-      warnings.add(targetVocabulary == Vocabulary.S1000D ? warnings.size() : 0, notice);
       String name = Objects.requireNonNull(presented.selectName(node, presenter.presentNode(node)));
       siblings.add(presented.createElement(name, warnings, parent.scope));
+      writeNumber(node, siblings.getLast());
+      for (Id further : context.presenter.listFurtherReusedNodes(node)) {
+        if (Role.fromType(tree.getType(further)) == Role.ITEM) {
+          List<XmlNode> content = List.of(createParagraph(filter.formatNotice(), parent));
+          siblings.add(presented.createElement(name, content, parent.scope));
+        }
+      }
+    } else if (isNative && filter.isDefinition(node)) {
+      siblings.add(presented.createElement(node.type(), warnings, parent.scope));
     } else {
       siblings.addAll(warnings);
+    }
+  }
+
+  /**
+   * DITA and S1000D cannot state a number, so a titled, empty section stands for each numbered one
+   * in {@code excluded}.
+   */
+  private void appendSectionPlaceholders(
+      NodeView excluded, XmlNode parent, List<XmlNode> siblings) {
+    if (targetVocabulary != Vocabulary.DITA && targetVocabulary != Vocabulary.S1000D) {
+      return;
+    }
+    String notice = presenter.hullFilter.formatNotice();
+    index.document.walkSubtree(
+        excluded.id(),
+        (node, _) -> {
+          if (!tree.isSection(node)) {
+            return Role.fromType(node.type()) == Role.OTHER;
+          } else if (!presenter.numberNode(node).path().isEmpty()) {
+            siblings.add(createSectionPlaceholder(node, notice, parent.scope));
+          }
+          return false;
+        });
+  }
+
+  private XmlNode createSectionPlaceholder(NodeView section, String title, String scope) {
+    boolean isEntry = tree.isMapEntry(section) && !layout.isPresented(section);
+    boolean isModule = section.type().matches("dmodule|pm|pmEntry");
+    XmlNode heading =
+        XmlNode.createElement(
+            isModule ? "pmEntryTitle" : Titles.DEFAULT_NAME, List.of(XmlNode.createText(title)));
+    XmlNode placeholder =
+        presented.createElement(
+            isEntry
+                ? section.type().replaceFirst("topicref|keydef", "topichead")
+                : isModule ? "pmEntry" : "section",
+            isEntry ? List.of() : List.of(heading),
+            scope);
+    placeholder.setAttribute("navtitle", isEntry ? title : null);
+    placeholder.nodeId = section.id();
+    return placeholder;
+  }
+
+  /** States the number of {@code node} in DocBook, where a hull filter could change the count. */
+  private void writeNumber(NodeView node, XmlNode element) {
+    if (presenter.hullFilter.hull == null || !targetVocabulary.isDocBook()) {
+      return;
+    }
+    if (element.name.equals("listitem")) {
+      Integer ordinal = presenter.findContinuedOrdinal(node);
+      element.setAttribute(
+          "override", ordinal == null ? node.attributes().get("override") : ordinal.toString());
+    } else if (Role.fromType(node.type()) != Role.ITEM
+        && !node.attributes().containsKey("label")
+        && Schema.getSchema(targetVocabulary).findType(element.name) instanceof ElementType type
+        && type.declaresAttribute("label")) {
+      String number = presenter.numberNode(node).path();
+      element.setAttribute("label", number.isEmpty() ? null : number);
     }
   }
 
@@ -224,6 +304,7 @@ final class ElementFactory {
     element.nodeId = node.id();
     finishElement(element);
     writeTargetId(node, element);
+    writeNumber(node, element);
     element.setChildLoader(() -> loadChildren(node, element, context.override, spellsOutNotices));
     pictures.expandImage(element);
     appendStartNumber(node, parent, siblings);
@@ -318,6 +399,7 @@ final class ElementFactory {
     }
     if (context.reuseDepth == 0) {
       writeTargetId(node, element);
+      writeNumber(node, element);
     }
     element.nodeId =
         context.reuseDepth == 0 || presentation.role() == Role.SECTION ? node.id() : null;
@@ -363,7 +445,9 @@ final class ElementFactory {
             : List.of(presented.createElement("para", line, element.scope)));
     Context reuse = context.enterReuse(node);
     if (presentation.reusedNode() != null && canReuse(reuse, element, children)) {
-      appendWarningsAtStart(node, null, element, children);
+      if (node.id().equals(warningHolder)) {
+        appendPrecedingWarnings(element, children);
+      }
       appendPresentedContent(
           tree.getNode(presentation.reusedNode()), element, holdsText, reuse, children);
     }
@@ -474,8 +558,13 @@ final class ElementFactory {
       appendRetainedCells(node, element, context, children);
     } else {
       selectExpandedReferences(childNodes);
+      boolean lacksWarnings =
+          node.id().equals(warningHolder) && presenter.findReusedNode(node) == null;
       for (NodeView child : childNodes) {
-        appendWarningsAtStart(node, child, element, children);
+        if (lacksWarnings && isContent(child)) {
+          appendPrecedingWarnings(element, children);
+          lacksWarnings = false;
+        }
         if (!notes.isEmpty()
             && (Role.fromType(child.type()) == Role.ITEM || tree.isSection(child))) {
           notes.forEach(note -> children.add(createParagraph(note, element)));
@@ -484,7 +573,9 @@ final class ElementFactory {
         appendNotice(index.findGapNotice(node.id(), child.id()), element, children);
         appendNode(child, element, context, children);
       }
-      appendWarningsAtStart(node, null, element, children);
+      if (lacksWarnings) {
+        appendPrecedingWarnings(element, children);
+      }
       appendNotice(index.findGapNotice(node.id(), null), element, children);
     }
     for (String note : notes) {

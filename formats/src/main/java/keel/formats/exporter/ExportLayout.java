@@ -70,15 +70,7 @@ final class ExportLayout {
 
   /** Returns whether {@code node} is written as it reads, because its markup cannot stand here. */
   boolean isPresented(NodeView node) {
-    return isForeign(tree.getOrigin(node).source()) || embeddedNodes.contains(node.id());
-  }
-
-  boolean isForeign(SourceScope scope) {
-    Vocabulary source = scope.vocabulary();
-    return source != null
-        && source != vocabulary
-        && vocabulary != Vocabulary.GENERIC
-        && !(source.isDocBook() && vocabulary.isDocBook());
+    return index.isForeign(tree.getOrigin(node).source()) || embeddedNodes.contains(node.id());
   }
 
   /** Returns whether the export has {@code node} with its ids and keys. */

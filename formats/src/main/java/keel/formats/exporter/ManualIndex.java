@@ -20,10 +20,14 @@ import keel.core.InvalidOperationException;
 import keel.core.NodeState;
 import keel.core.NodeView;
 import keel.formats.json.Json;
+import keel.formats.presentation.Link;
 import keel.formats.presentation.ManualTree;
 import keel.formats.presentation.Origin;
 import keel.formats.presentation.Presentation;
+import keel.formats.presentation.PresentedText;
 import keel.formats.presentation.Presenter;
+import keel.formats.presentation.Role;
+import keel.formats.presentation.SourceScope;
 import keel.formats.presentation.TargetIndex;
 import keel.formats.xml.ConflictNotes;
 import keel.formats.xml.DitaReferences;
@@ -327,7 +331,30 @@ public final class ManualIndex {
       indexGaps(node.id());
     }
     InlineContent.forEachElement(node, attributes -> indexAttributes(node.id(), attributes));
+    if (!node.marks().isEmpty() && isForeign(presenter.tree.getOrigin(node).source())) {
+      indexReferencedItems(node);
+    }
     return true;
+  }
+
+  /** Returns whether the export must translate the markup of {@code scope}. */
+  boolean isForeign(SourceScope scope) {
+    Vocabulary source = scope.vocabulary();
+    return source != null
+        && source != vocabulary
+        && vocabulary != Vocabulary.GENERIC
+        && !(source.isDocBook() && vocabulary.isDocBook());
+  }
+
+  /** Another vocabulary may number a step differently, so a reference to it must remain one. */
+  private void indexReferencedItems(NodeView holder) {
+    for (PresentedText.Span span : presenter.presentNode(holder).text().spans()) {
+      Link link = span.generated().link();
+      Id target = link == null || link.isBroken() ? null : link.node();
+      if (target != null && Role.fromType(presenter.tree.getType(target)) == Role.ITEM) {
+        referencedNodes.add(target.toString());
+      }
+    }
   }
 
   private void indexGaps(Id parent) {

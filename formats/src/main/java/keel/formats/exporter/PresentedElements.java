@@ -67,9 +67,11 @@ final class PresentedElements {
       case LISTING -> "programlisting";
       case NOTE, CAUTION, WARNING, ROW -> Json.getPublicName(presentation.role());
       case STEPS ->
-          type.equals("substeps")
-              ? type
-              : type.matches("steps|.*[pP]rocedure") ? "procedure" : "orderedlist";
+          tree.findChild(node, "mainProcedure"::equals) != null
+              ? null // It only groups the steps with their requirements.
+              : type.equals("substeps")
+                  ? type
+                  : type.matches("steps|.*[pP]rocedure") ? "procedure" : "orderedlist";
       case LIST -> "itemizedlist";
       case ITEM -> presenter.numberNode(node).name().startsWith("Step") ? "step" : "listitem";
       case TABLE -> type.equals("tgroup") ? type : "table";

@@ -43,7 +43,7 @@ final class ReferenceWriter {
     }
     Markup source = new Markup(element.name, element.attributes, holder, true);
     boolean isExpressible =
-        !layout.isForeign(targets.findScope(source))
+        !index.isForeign(targets.findScope(source))
             && switch (vocabulary) {
               case GENERIC -> true;
               case DITA -> rewriteDitaReferences(source, element);
@@ -193,7 +193,7 @@ final class ReferenceWriter {
       }
       return true;
     }
-    if (isEntry && relatesMissingTopic(source)) {
+    if (isEntry && (relatesMissingTopic(source) || namesExcludedTopic(source))) {
       element.setAttribute("href", null);
     }
     return ((targets.overridesKey(source) || rewriteUri(source, element, "keyref", "href"))
@@ -213,6 +213,15 @@ final class ReferenceWriter {
         .forEach(node -> inherited.putAll(node.attributes()));
     return DitaReferences.isLocalTopic(inherited)
         && targets.findByUri(entry, "keyref", "href") == null;
+  }
+
+  /** Returns whether the unprinted {@code entry} names a topic that the hull filter omits. */
+  private boolean namesExcludedTopic(Markup entry) {
+    Targets.Target target =
+        index.presenter.hullFilter.hull == null || tree.getOrigin(entry.holder()).isPrinted()
+            ? null
+            : targets.findByUri(entry, "keyref", "href");
+    return target != null && index.presenter.hullFilter.findExcludedAncestor(target.node()) != null;
   }
 
   /** A reference that was moved to another key scope needs the full name of its {@code key}. */

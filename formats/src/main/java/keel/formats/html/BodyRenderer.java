@@ -3,6 +3,7 @@ package keel.formats.html;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -252,7 +253,7 @@ public final class BodyRenderer {
   }
 
   /**
-   * Renders what remains of a node for other hulls: a notice if it has a number or a change bar,
+   * Renders what remains of a node for other hulls: a notice if it needs one or has a change bar,
    * and the warnings to retain.
    */
   private void renderExcluded(NodeView node, Context context, @Nullable String number)
@@ -261,7 +262,9 @@ public final class BodyRenderer {
         PrecedingWarnings.listRetainedWarnings(context.presenter, node);
     boolean isItem = presenter.isNumberedItem(node);
     String change = page.getChangeBars().getClassName(node.id());
-    boolean hasNotice = isItem || (!change.isEmpty() && !page.getChangeBars().isAdded(node.id()));
+    boolean hasNotice =
+        context.presenter.hullFilter.needsNotice(node)
+            || (!change.isEmpty() && !page.getChangeBars().isAdded(node.id()));
     if (!hasNotice && warnings.isEmpty()) {
       return;
     }
@@ -375,7 +378,7 @@ public final class BodyRenderer {
         tree.cacheNode(entry);
       }
     }
-    // Whatever else a row holds ends its last cell, so that the table stays a rectangle.
+    // Whatever else a row holds ends one of its cells, so that the table stays a rectangle.
     Context restContext = cells.isEmpty() ? context : context.enterTag("td");
     List<Task> rest = new ArrayList<>();
     // A notice or stray node would use up a row of a span, so it precedes the rows that spans
@@ -408,8 +411,14 @@ public final class BodyRenderer {
           });
     }
     pushTasks(cells.isEmpty() ? rest : List.of());
+    // In a cell that other rows share, the condition of this row would seem to be theirs.
+    int lastOwnColumn =
+        cells.reversed().stream()
+            .min(Comparator.comparingInt(Grid.Cell::rowSpan))
+            .map(Grid.Cell::columnIndex)
+            .orElse(0);
     for (Grid.Cell cell : cells.reversed()) {
-      boolean isLast = cell.columnIndex() == cells.getLast().columnIndex();
+      boolean isLast = cell.columnIndex() == lastOwnColumn;
       tasks.push(() -> renderCell(node, cell, context, isLast ? rest : List.of()));
     }
   }

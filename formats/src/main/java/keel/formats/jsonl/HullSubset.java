@@ -68,7 +68,7 @@ public final class HullSubset {
       return node;
     }
     omittedParents.add(node.id());
-    return hasParentLine && presenter.isNumberedItem(node)
+    return hasParentLine && filter.needsNotice(node)
         ? new NodeView(
             node.id(),
             node.parent(),
@@ -93,6 +93,7 @@ public final class HullSubset {
     for (Presentation.Notice notice : presenter.presentNode(node).notices()) {
       keepPath(presenter.tree.findNode(notice.link().node()));
     }
+    keepPath(presenter.findReusedNode(node));
     presenter.listFurtherReusedNodes(node).forEach(id -> keepPath(presenter.tree.getNode(id)));
     InlineContent.forEachElement(
         node, attributes -> keepTargets(new Markup("", attributes, node, true)));

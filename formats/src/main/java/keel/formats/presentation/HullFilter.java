@@ -1,5 +1,6 @@
 package keel.formats.presentation;
 
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -8,6 +9,7 @@ import keel.core.Id;
 import keel.core.NodeView;
 import keel.core.table.Grid;
 import keel.formats.xml.Reserved;
+import keel.formats.xml.Titles;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +17,11 @@ import org.jspecify.annotations.Nullable;
  * be excluded safely stays, and its presentation states its condition.
  */
 public final class HullFilter {
+  private static final Set<String> LABEL_TYPES =
+      Set.of("caption", "ddhd", "dlhead", "dthd", "seg", "segtitle", "title");
+  private static final Set<String> DEFINITION_TYPES =
+      Set.of("dd", "glossdef", "listItemDefinition", "pd");
+
   /** Null for a filter that excludes nothing. */
   public final @Nullable String hull;
 
@@ -25,11 +32,14 @@ public final class HullFilter {
   /** By table, the rows that a cell spanning several rows covers. */
   private final Map<Id, Set<Id>> spannedRowsByTable = ManualTree.createCache();
 
+  /** By DITA topic, the entry that prints it by reference. Null until it is needed. */
+  private @Nullable Map<Id, NodeView> substituteEntries;
+
   HullFilter(Presenter presenter, ManualTree tree, @Nullable String hull) {
     this.presenter = presenter;
     this.tree = tree;
     this.hull = hull;
-    hulls = hull == null ? new Hulls(List.of()) : Hulls.readHulls(tree.getDocument());
+    hulls = hull == null ? new Hulls(List.of(), List.of()) : Hulls.readHulls(tree.getDocument());
     if (hull != null) {
       hulls.checkHull(hull);
     }
@@ -64,8 +74,8 @@ public final class HullFilter {
   }
 
   /**
-   * Returns whether a hull condition on {@code node} would take effect. Without a cell, heading row
-   * or spanned row, the other cells of a table would be misread. A warning, and a part of any note,
+   * Returns whether a hull condition on {@code node} would take effect. Without a cell, heading
+   * row, spanned row or term, the other values would be misread. A warning, and a part of any note,
    * can apply to the content that stays.
    */
   public boolean isExcludable(NodeView node) {
@@ -83,10 +93,110 @@ public final class HullFilter {
     }
     NodeView parent = tree.getNode(node.parent());
     return !isInAdmonition(parent)
+        && !labelsOtherValues(node, parent)
         && (role != Role.ROW
             || !(presenter.warnings.isHeadingRow(node)
                 || isSpanned(node)
                 || presenter.warnings.containsWarning(Grids.findTable(tree, node))));
+  }
+
+  /** Returns whether other values depend on {@code node} for their term, column, unit or number. */
+  private boolean labelsOtherValues(NodeView node, NodeView parent) {
+    String type = node.type();
+    return Profile.NAMES.contains(type)
+        || LABEL_TYPES.contains(type)
+        || "term".equals(Profile.STYLES.get(type))
+        || ItemNumbers.holdsAlternatives(type)
+        || ItemNumbers.holdsAlternatives(parent.type())
+        || (type.equals("member") && ListColumns.countColumns(parent.attributes()) > 1)
+        || (Titles.isWrapper(type) && !tree.isDita(node) && !parent.label().isEmpty())
+        || "line".equals(Profile.STYLES.get(parent.type()));
+  }
+
+  /**
+   * Returns whether {@link #formatNotice} must stand for {@code excluded}, because a number, term
+   * or caption would otherwise seem to have no content, or that of the next one.
+   */
+  public boolean needsNotice(NodeView excluded) {
+    NodeView parent = tree.findNode(excluded.parent());
+    if (presenter.isNumberedItem(excluded) || isDefinition(excluded)) {
+      return true;
+    } else if (parent == null
+        || !parent.text().isBlank()
+        || !(presenter.isNumberedItem(parent)
+            || isDefinition(parent)
+            || Role.fromType(parent.type()) == Role.ENTRY
+            || parent.type().matches("fig|figure|example|equation"))) {
+      return false;
+    }
+    List<NodeView> content = listInstructions(parent);
+    return excluded.type().equals("cmd")
+        || (!content.isEmpty()
+            && content.getFirst().id().equals(excluded.id())
+            && content.stream().allMatch(this::isExcluded));
+  }
+
+  /** Returns the printed children of {@code parent} that are no notes or warnings. */
+  public List<NodeView> listInstructions(NodeView parent) {
+    return tree.getChildren(parent).stream()
+        .map(tree::getNode)
+        .filter(
+            child ->
+                presenter.isPrintedContent(child)
+                    && !presenter.findRole(child).isAdmonition()
+                    && !presenter.warnings.isWarning(child))
+        .toList();
+  }
+
+  /** Returns whether {@code node} is what a term stands for. */
+  public boolean isDefinition(NodeView node) {
+    return DEFINITION_TYPES.contains(node.type())
+        || (node.type().equals("listitem")
+            && node.parent() != null
+            && tree.getType(node.parent()).equals("varlistentry"));
+  }
+
+  /** Returns whether only the entries above the DITA {@code topic} exclude it. */
+  boolean isExcludedByEntry(NodeView topic) {
+    return hull != null && !isMarkedForOtherHulls(topic) && findExcludedAncestor(topic) != null;
+  }
+
+  /**
+   * Returns the first map entry of this hull that prints the topic around {@code node} in place of
+   * the excluded entry that holds it, or null.
+   */
+  public @Nullable NodeView findSubstituteEntry(NodeView node) {
+    for (NodeView step : tree.listPath(node).reversed()) {
+      if (tree.isReferencedTopic(step)) {
+        return getSubstituteEntries().get(step.id());
+      } else if (isExcluded(step)) {
+        NodeView topic = step.id().equals(node.id()) ? tree.findTopic(step) : null;
+        return topic == null ? null : getSubstituteEntries().get(topic.id());
+      }
+    }
+    return null;
+  }
+
+  private Map<Id, NodeView> getSubstituteEntries() {
+    if (substituteEntries == null) {
+      Map<Id, NodeView> entries = new HashMap<>();
+      tree.walkNodes(
+          tree.getNode(tree.getDocument().getRootId()),
+          node -> {
+            if (Role.fromType(node.type()) != Role.OTHER
+                || Profile.BODIES.contains(node.type())
+                || isExcluded(node)) {
+              return false;
+            }
+            NodeView topic = tree.isMapEntry(node) ? presenter.findReusedNode(node) : null;
+            if (topic != null) {
+              entries.putIfAbsent(topic.id(), node);
+            }
+            return true;
+          });
+      substituteEntries = entries;
+    }
+    return substituteEntries;
   }
 
   /** Returns whether {@code node} is a note or a warning, or is in one. */
@@ -98,7 +208,7 @@ public final class HullFilter {
   }
 
   /** A condition with an open conflict may yet include the hull. */
-  private boolean isMarkedForOtherHulls(NodeView node) {
+  boolean isMarkedForOtherHulls(NodeView node) {
     List<String> marked = hulls.findMarkedHulls(node.attributes());
     return marked != null
         && !marked.contains(hull)

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import keel.core.DocumentView;
 import keel.core.InvalidOperationException;
 import keel.core.NodeView;
@@ -19,23 +20,31 @@ import org.jspecify.annotations.Nullable;
  * condition} attribute whose values are all hulls; any other value could be true of every hull.
  *
  * @param names in ascending order
+ * @param removedNames the former hulls, which remain hulls in a condition
  */
-public record Hulls(List<String> names) {
+public record Hulls(List<String> names, List<String> removedNames) {
   static final List<String> CONDITION_ATTRIBUTES = List.of("condition", "product");
 
   private static final String ATTRIBUTE_PREFIX = Reserved.PREFIX + "hull-";
+  private static final String REMOVED = "removed";
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][\\w.-]{0,39}");
 
   /** DocBook separates values by semicolons, and DITA by white space. */
   private static final Pattern SEPARATOR = Pattern.compile("[;\\s]+");
 
   public static Hulls readHulls(DocumentView document) {
-    return new Hulls(
-        document.getNode(document.getRootId()).attributes().keySet().stream()
+    Map<String, String> attributes = document.getNode(document.getRootId()).attributes();
+    Map<Boolean, List<String>> namesByRemoval =
+        attributes.keySet().stream()
             .filter(name -> name.startsWith(ATTRIBUTE_PREFIX))
             .map(name -> name.substring(ATTRIBUTE_PREFIX.length()))
             .filter(NAME.asMatchPredicate())
-            .toList());
+            .collect(
+                Collectors.partitioningBy(
+                    name -> REMOVED.equals(attributes.get(ATTRIBUTE_PREFIX + name))));
+    return new Hulls(
+        namesByRemoval.getOrDefault(false, List.of()),
+        namesByRemoval.getOrDefault(true, List.of()));
   }
 
   /**
@@ -48,8 +57,16 @@ public record Hulls(List<String> names) {
               + JsonReader.quoteValue(hull)
               + ", expected up to 40 ASCII letters, digits, dots, hyphens or underscores, without spaces");
     }
+    Hulls hulls = readHulls(document);
+    for (String name : hulls.names) {
+      if (isListed && name.equalsIgnoreCase(hull) && !hulls.names.contains(hull)) {
+        throw createError("hull " + hull + " differs only in case from the listed hull " + name);
+      }
+    }
     return new Operation.SetAttribute(
-        document.getRootId(), ATTRIBUTE_PREFIX + hull, isListed ? "true" : null);
+        document.getRootId(),
+        ATTRIBUTE_PREFIX + hull,
+        isListed ? "true" : hulls.isCurrentOrFormer(hull) ? REMOVED : null);
   }
 
   /** Throws {@link InvalidOperationException} unless {@code hull} is listed. */
@@ -63,13 +80,18 @@ public record Hulls(List<String> names) {
     }
   }
 
-  /** Returns the hulls that the conditions in {@code attributes} allow, or null for all hulls. */
+  /**
+   * Returns the hulls, also removed ones, that the conditions in {@code attributes} allow, or null
+   * for all hulls.
+   */
   public @Nullable List<String> findMarkedHulls(Map<String, String> attributes) {
     List<String> marked = null;
     for (String name : CONDITION_ATTRIBUTES) {
       List<String> values = parseHullCondition(attributes.get(name));
       if (!values.isEmpty()) {
-        marked = (marked == null ? names : marked).stream().filter(values::contains).toList();
+        marked =
+            (marked == null ? values : marked)
+                .stream().filter(values::contains).distinct().sorted().toList();
       }
     }
     return marked;
@@ -115,7 +137,11 @@ public record Hulls(List<String> names) {
         condition == null
             ? List.of()
             : SEPARATOR.splitAsStream(condition).filter(value -> !value.isEmpty()).toList();
-    return names.containsAll(values) ? values : List.of();
+    return values.stream().allMatch(this::isCurrentOrFormer) ? values : List.of();
+  }
+
+  private boolean isCurrentOrFormer(String hull) {
+    return names.contains(hull) || removedNames.contains(hull);
   }
 
   private static InvalidOperationException createError(String message) {

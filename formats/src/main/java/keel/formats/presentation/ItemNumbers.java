@@ -67,6 +67,17 @@ final class ItemNumbers {
     return new Numeral(shown, isStep(item) ? "Step " + path : path, path);
   }
 
+  @Nullable Integer findContinuedOrdinal(NodeView item) {
+    NodeView list = findList(item);
+    if (list == null || !"continues".equals(list.attributes().get("continuation"))) {
+      return null;
+    }
+    NodeView first = tree.findChild(list, type -> Role.fromType(type) == Role.ITEM);
+    return first != null && first.id().equals(item.id())
+        ? getOrdinals(list).byItem.get(item.id())
+        : null;
+  }
+
   /** As {@link ListColumns#locateMember}, for a node. Any other element is returned unchanged. */
   Markup locateMember(Markup element) {
     NodeView list =
@@ -84,7 +95,7 @@ final class ItemNumbers {
   }
 
   /** S1000D's alternatives of a step share one number. */
-  private static boolean holdsAlternatives(String type) {
+  static boolean holdsAlternatives(String type) {
     return type.endsWith("StepAlts") || type.equals("isolationProcedureEndAlts");
   }
 

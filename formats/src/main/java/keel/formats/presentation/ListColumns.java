@@ -20,13 +20,11 @@ final class ListColumns {
       Map<String, String> listAttributes,
       int index,
       int memberCount) {
-    String columns = listAttributes.getOrDefault("columns", "").strip();
-    String type = listAttributes.getOrDefault("type", "vert");
-    int columnCount = columns.matches("[0-9]{1,8}") ? Integer.parseInt(columns) : 1;
-    if (columnCount < 2 || index < 0 || type.equals("inline")) {
+    int columnCount = countColumns(listAttributes);
+    if (columnCount < 2 || index < 0) {
       return memberAttributes;
     }
-    boolean isHorizontal = type.equals("horiz");
+    boolean isHorizontal = "horiz".equals(listAttributes.get("type"));
     int rowCount = Math.ceilDiv(memberCount, columnCount);
     int rowIndex = isHorizontal ? index / columnCount : index % rowCount;
     int columnIndex = isHorizontal ? index % columnCount : index / rowCount;
@@ -34,6 +32,13 @@ final class ListColumns {
     attributes.put("row", Integer.toString(rowIndex + 1));
     attributes.put("column", Integer.toString(columnIndex + 1));
     return attributes;
+  }
+
+  static int countColumns(Map<String, String> listAttributes) {
+    String columns = listAttributes.getOrDefault("columns", "").strip();
+    return columns.matches("[0-9]{1,8}") && !"inline".equals(listAttributes.get("type"))
+        ? Integer.parseInt(columns)
+        : 1;
   }
 
   /** Applies {@link #locateMember} to the lists within a text. */

@@ -382,6 +382,15 @@ public final class Presenter {
     return new Summary("", node);
   }
 
+  /** Returns the conditions from {@code node} down to the text of its summary, each in brackets. */
+  public String formatSummaryConditions(NodeView node) {
+    return tree.listPath(summarizeNode(node).source()).stream()
+        .dropWhile(step -> !step.id().equals(node.id()))
+        .map(step -> Wording.formatApplicability(step.attributes()))
+        .distinct()
+        .collect(Collectors.joining());
+  }
+
   /**
    * Returns how an empty cross-reference with {@code attributes} reads in the text of {@code
    * holder}.
@@ -579,6 +588,11 @@ public final class Presenter {
     return items.numberItem(item, offset);
   }
 
+  /** Returns the ordinal of {@code item} if it starts a list that continues another; else null. */
+  public @Nullable Integer findContinuedOrdinal(NodeView item) {
+    return items.findContinuedOrdinal(item);
+  }
+
   private int countItems(NodeView item) {
     return 1
         + (int)
@@ -616,9 +630,13 @@ public final class Presenter {
       List<Id> range = listReusedRange(node);
       return range.isEmpty() ? target.node() : tree.getNode(range.getFirst());
     }
-    // A topic is printed where it stands, unless that is only a key definition or the like.
+    // A topic is printed where it stands, unless that is only a key definition or the like, or
+    // an entry for other hulls.
     NodeView topic = tree.getOrigin(node).isPrinted() ? findRemoteTopic(node) : null;
-    return topic == null || tree.getOrigin(topic).isPrinted() ? null : topic;
+    return topic == null
+            || (tree.getOrigin(topic).isPrinted() && !base.hullFilter.isExcludedByEntry(topic))
+        ? null
+        : topic;
   }
 
   private Presentation.Generated generateWords(Markup element, boolean isContainer) {

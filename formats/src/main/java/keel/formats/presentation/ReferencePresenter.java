@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.StringJoiner;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import keel.core.Id;
 import keel.core.Mark;
 import keel.core.NodeState;
@@ -375,7 +376,11 @@ public final class ReferencePresenter {
     if (target == null || excluded == null) {
       return "";
     } else if (!isQuotedIfExcluded(target)) {
-      return " " + filter.formatNotice();
+      NodeView entry = filter.findSubstituteEntry(target.node());
+      return entry == null
+          ? " " + filter.formatNotice()
+          : " [for hull %s in %s]"
+              .formatted(filter.hull, describeTarget(new Targets.Target(entry, null)));
     }
     Mark mark = target.mark();
     String content =
@@ -449,16 +454,37 @@ public final class ReferencePresenter {
     if (metadata == null) {
       return "";
     }
-    NodeView keywords = tree.findChild(metadata, "keywords"::equals);
-    NodeView node = keywords == null ? null : tree.findChild(keywords, "keyword"::equals);
-    node = node != null ? node : tree.findChild(metadata, type -> type.matches("keytext|linktext"));
+    List<NodeView> candidates =
+        Stream.concat(
+                streamChildren(metadata, "keywords")
+                    .flatMap(list -> streamChildren(list, "keyword")),
+                streamChildren(metadata, "keytext|linktext"))
+            .toList();
+    HullFilter filter = presenter.base.hullFilter;
+    NodeView node =
+        candidates.stream()
+            .filter(
+                candidate ->
+                    filter.hull == null
+                        || !(filter.isMarkedForOtherHulls(candidate)
+                            || filter.isMarkedForOtherHulls(
+                                tree.getNode(Objects.requireNonNull(candidate.parent())))))
+            .findFirst()
+            .orElse(candidates.isEmpty() ? null : candidates.getFirst());
+    NodeView parent = node == null ? null : tree.findNode(node.parent());
     return node == null
         ? ""
         : presenter.base.references.formatContent(new Targets.Target(node, null))
-            + (keywords != null && keywords.id().equals(node.parent())
-                ? Wording.formatApplicability(keywords.attributes())
+            + (parent != null && parent.type().equals("keywords")
+                ? Wording.formatApplicability(parent.attributes())
                 : "")
             + Wording.formatApplicability(metadata.attributes());
+  }
+
+  private Stream<NodeView> streamChildren(NodeView parent, String typePattern) {
+    return tree.getChildren(parent).stream()
+        .map(tree::getNode)
+        .filter(child -> child.type().matches(typePattern));
   }
 
   String formatContent(Targets.Target target) {

@@ -129,10 +129,13 @@ public final class SignalWords {
     if (!isBareWord(text) || text.contains(":") || text.contains("!")) {
       return false;
     }
-    return isHeadingRow
-        ? cellTexts.stream().filter(SignalWords::hasLetter).count() > 1
-        : cellTexts.subList(0, cellIndex).stream().anyMatch(SignalWords::hasLetter)
-            && (isFirstRow || !isUpperCase(text));
+    long textCellCount = cellTexts.stream().filter(SignalWords::hasLetter).count();
+    if (isHeadingRow) {
+      return textCellCount > 1;
+    }
+    return cellTexts.subList(0, cellIndex).stream().anyMatch(SignalWords::hasLetter)
+        ? isFirstRow || !isUpperCase(text)
+        : isFirstRow && textCellCount > 2 && !isUpperCase(text);
   }
 
   public static boolean hasLetter(String text) {

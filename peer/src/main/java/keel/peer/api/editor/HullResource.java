@@ -78,9 +78,20 @@ final class HullResource {
       List<String> marked = hulls.findMarkedHulls(node.attributes());
       writeNames(json, "hulls", Objects.requireNonNullElse(marked, List.of()));
       json.writeBooleanField("isExcludable", presenter.hullFilter.isExcludable(node));
+      json.writeBooleanField("startsStep", startsStep(presenter, node));
       json.writeEndObject();
     }
     json.writeEndArray();
+  }
+
+  private static boolean startsStep(Presenter presenter, NodeView node) {
+    NodeView parent = presenter.tree.findNode(node.parent());
+    return parent != null
+        && parent.text().isEmpty()
+        && presenter.isNumberedItem(parent)
+        && presenter.hullFilter.listInstructions(parent).stream()
+            .limit(1)
+            .anyMatch(first -> first.id().equals(node.id()));
   }
 
   private void submitEdit(Exchange exchange, RequestBody body, Supplier<List<Operation>> planner) {

@@ -132,7 +132,7 @@ final class ManualSearch {
 
   private boolean isExcluded(NodeView node) {
     NodeView excluded = presenter.hullFilter.findExcludedAncestor(node);
-    if (excluded == null) {
+    if (excluded == null || presenter.hullFilter.findSubstituteEntry(node) != null) {
       return false;
     }
     Set<Id> warnings = PrecedingWarnings.listRetainedWarnings(presenter, excluded).keySet();
