@@ -3,6 +3,6 @@
 - **Found by:** an independent tester (a model).
 - **Symptom:** Chapter 2 became 1, and Table 2-2 became 1-1.
 - **Cause:** Only steps left a placeholder.
-- **Fix:** DocBook gets `label` and `override`. DITA and S1000D, which cannot state a number, get an empty section.
+- **Fix:** DocBook gets `label` and `override`. DITA and S1000D, which cannot state a number, get an empty section, table or figure.
 - **Test:** `WarningAndHullPropertiesTest`, `HullFilterTest.omissionLeavesNoBareNumberAndRenumbersNoContinuedList`.
-- **Cost:** Captions in DITA and S1000D, and those of DocBook procedures, are still counted anew.
+- **Cost:** Titled procedures, for which DocBook has no `label`, are still counted anew.

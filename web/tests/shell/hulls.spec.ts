@@ -123,9 +123,9 @@ test("a step is marked with its leading caution, one at a time, and does not nam
   await dialog.getByRole("button", { name: "Mark" }).click();
   await expect(text).toContainText("[condition: H-101]");
 
-  const form = await openExportDialog(page, { Output: "Web page (HTML)", Hull: "H-102" });
-  await form.getByLabel("Content").selectOption({ label: "Heavy." });
-  const download = await downloadExport(form);
+  const download = await downloadExport(
+    await openExportDialog(page, { Content: "Heavy.", Output: "Web page (HTML)", Hull: "H-102" }),
+  );
   expect(download.suggestedFilename()).toBe("1.1 Pumps - procedure - Current draft - H-102.html");
   const html = await readFile(await download.path(), "utf8");
   expect(html).toMatch(/\[Not for hull H-102\][^]*Heavy/);

@@ -43,6 +43,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each manual has the hulls H1, H2 and H3, and is exported for H2. */
 class HullFilterTest {
@@ -318,6 +319,16 @@ class HullFilterTest {
 
     assertThat(List.of(texts.get(ExportFormat.HTML), texts.get(ExportFormat.XML)))
         .allMatch(text -> text.endsWith("2. Caution Heavy. [Not for hull H2] 3. Lift."));
+  }
+
+  @Test
+  @ExpectedToFail
+  void titledProcedureKeepsItsNumberInDocBook() throws IOException {
+    String procedure =
+        "<procedure condition='%1$s'><title>For %1$s</title><step><para>Go.</para></step></procedure>";
+    Document document = importChapter(procedure.formatted("H1") + procedure.formatted("H2"));
+
+    assertThat(readExports(document).get(ExportFormat.XML)).contains("Procedure 1-2 For H2");
   }
 
   @Test

@@ -17,6 +17,8 @@ import keel.formats.presentation.TargetIndex;
 import keel.formats.replacement.PrintedReplacement;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PrintedReplacementTest {
   @Test
@@ -75,11 +77,32 @@ class PrintedReplacementTest {
     assertThat(SourceFixture.printText(document)).isEqualTo(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1/2, 0.5, 0", "1/2 in, 12.7 mm, 0", "1/2, 3/4, 2", "14C, R12, 0", "14C, 12C, 1"})
+  void replacementRaisesNoTextInPlaceOfAFractionOrPrefix(
+      String find, String replace, int expectedCount, @TempDir Path directory) throws IOException {
+    String half = "<superscript>1</superscript>/<subscript>2</subscript>";
+    Document document =
+        SourceFixture.importSources(
+            directory,
+            "a.xml",
+            SourceFixture.formatBook(
+                "<chapter><title>A</title><para>Use %s in, 1%s in and <superscript>14</superscript>C.</para></chapter>"
+                    .formatted(half, half)));
+
+    replaceText(document, find, replace, expectedCount);
+  }
+
   private static void replacePartNumber(Document document, int expectedCount) {
+    replaceText(document, "P-40", "P-60", expectedCount);
+  }
+
+  private static void replaceText(
+      Document document, String find, String replace, int expectedCount) {
     PrintedReplacement replacement =
         new PrintedReplacement(
             new Presenter(new ManualTree(document.createSnapshot()), () -> TargetIndex.EMPTY),
-            new Replacement("P-40", "P-60", true, false));
+            new Replacement(find, replace, true, false));
     List<NodeView> nodes = XmlFixture.listNodes(document);
     assertThat(nodes.stream().mapToInt(replacement::countMatches).sum()).isEqualTo(expectedCount);
 

@@ -146,7 +146,7 @@ final class RandomManual {
 
   /** The last cell of the second row spans the third. */
   private String createTable() {
-    String title = addValue("caption", isDita ? "" : "Table [\\d.-]+", true);
+    String title = addValue("caption", "Table [\\d.-]+", true);
     String rows =
         IntStream.range(0, 4)
             .mapToObj(
@@ -163,7 +163,9 @@ final class RandomManual {
                                       ? ""
                                       : index == 1
                                           ? "<entry morerows='1'>Oil</entry>"
-                                          : "<entry>Oil</entry>");
+                                          : isDita
+                                              ? "<entry><note>Oil</note></entry>"
+                                              : "<entry><note><para>Oil</para></note></entry>");
                         }))
             .collect(Collectors.joining());
     return "<table><title>%s</title><tgroup cols='3'><tbody>%s</tbody></tgroup></table>"

@@ -211,4 +211,60 @@ class ReuseTest {
     assertThat(printText(document))
         .endsWith("[1] Cold 2. Tighten (Dry) a. Turn 3. Repeat Step 2 from Step 2.a to Step 3");
   }
+
+  @Test
+  void reusedCellHasTheSpanOfItsSource() throws IOException {
+    String table =
+        "<table><tgroup cols='3'><colspec colname='a'/><colspec colname='b'/><colspec colname='c'/>"
+            + "<tbody><row>%s<entry>90</entry></row></tbody></tgroup></table>";
+    Document document =
+        SourceFixture.importSources(
+            directory,
+            "map.ditamap",
+            SourceFixture.formatMap("<topicref href='Fit.dita'/>"),
+            "Fit.dita",
+            SourceFixture.formatTopic(
+                "Fit", table.formatted("<entry conref='Values.dita#Values/hand'/>")),
+            "Values.dita",
+            SourceFixture.formatTopic(
+                "Values",
+                table.formatted("<entry id='hand' namest='a' nameend='b'>Hand tight</entry>")));
+
+    assertThat(XmlFixture.exportText(document, ExportFormat.HTML))
+        .containsPattern("(?s)colspan=\"2\".*Hand tight.*90");
+  }
+
+  @Test
+  void keyOfAGlossaryEntryReadsAsItsTermOrAbbreviation() throws IOException {
+    Document document =
+        SourceFixture.importSources(
+            directory,
+            "map.ditamap",
+            SourceFixture.formatMap(
+                "<topicref href='Gas.dita'/><topicref keys='lel' href='lel.dita'/>"),
+            "Gas.dita",
+            SourceFixture.formatTopic(
+                "Gas", "<p>The <term keyref='lel'/> is the <abbreviated-form keyref='lel'/>.</p>"),
+            "lel.dita",
+            "<!DOCTYPE glossentry PUBLIC '-//OASIS//DTD DITA Glossary//EN' 'glossary.dtd'>"
+                + "<glossentry id='lel'><glossterm>lower limit</glossterm><glossBody><glossAlt>"
+                + "<glossAcronym>LEL</glossAcronym></glossAlt></glossBody></glossentry>");
+
+    assertThat(SourceFixture.printText(document)).contains("The lower limit is the LEL.");
+  }
+
+  @Test
+  void listingHasTheTextOfItsDataFile() throws Exception {
+    Document document =
+        SourceFixture.importSources(
+            directory,
+            "book.xml",
+            SourceFixture.formatBook(
+                "<chapter><title>A</title><programlisting><textobject><textdata fileref='a.txt'/></textobject></programlisting></chapter>"),
+            "a.txt",
+            "TRIP=55\nRESET=40");
+
+    assertThat(XmlFixture.exportText(document, ExportFormat.HTML)).contains("TRIP=55\nRESET=40");
+    assertThat(XmlFixture.exportText(document, ExportFormat.XML)).contains("TRIP=55\nRESET=40");
+  }
 }

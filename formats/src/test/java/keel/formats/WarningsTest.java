@@ -27,6 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WarningsTest {
   private static final String BORDER =
@@ -122,6 +123,14 @@ class WarningsTest {
 
     assertThat(SourceFixture.extractText(WordFixture.exportManual(manual, ExportFormat.XML)))
         .endsWith("Danger 690 V.");
+  }
+
+  @Test
+  @ExpectedToFail
+  void signalWordOfAWordParagraphIsPrintedOnce() throws IOException {
+    ImportedManual manual = new WordFixture(directory).importBody(formatParagraph("CAUTION: Hot."));
+
+    assertThat(WordFixture.printManual(manual)).doesNotContainPattern("(?i)caution.*caution");
   }
 
   @Test

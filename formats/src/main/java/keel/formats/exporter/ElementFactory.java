@@ -16,8 +16,6 @@ import keel.formats.presentation.ManualTree;
 import keel.formats.presentation.Presentation;
 import keel.formats.presentation.Presenter;
 import keel.formats.presentation.Role;
-import keel.formats.schema.ElementType;
-import keel.formats.schema.Schema;
 import keel.formats.xml.DitaReferences;
 import keel.formats.xml.InlineContent;
 import keel.formats.xml.Reserved;
@@ -84,6 +82,7 @@ final class ElementFactory {
   private final ReferenceWriter references;
   private final PresentedElements presented;
   private final ModuleReferences modules;
+  private final HullNumbers hullNumbers;
   private long remainingReusedCount;
 
   /** The content references into which a repair can move a sibling; a resolver would discard it. */
@@ -105,6 +104,7 @@ final class ElementFactory {
     references = new ReferenceWriter(index, layout);
     presented = new PresentedElements(index, references, pictures);
     modules = new ModuleReferences(index);
+    hullNumbers = new HullNumbers(index, layout, presented);
     remainingReusedCount = index.getMaxReusedCount();
   }
 
@@ -198,9 +198,9 @@ final class ElementFactory {
                   presented.createNotices(warning.listConditionNotices(id), parent.scope));
             });
     HullFilter filter = context.presenter.hullFilter;
+    warnings.addAll(hullNumbers.createPlaceholders(node, parent.scope));
     if (!filter.needsNotice(node)) {
       siblings.addAll(warnings);
-      appendSectionPlaceholders(node, parent, siblings);
       return;
     }
     XmlNode notice = createParagraph(filter.formatNotice(), parent);
@@ -212,7 +212,7 @@ final class ElementFactory {
     if (presenter.isNumberedItem(node)) {
       String name = Objects.requireNonNull(presented.selectName(node, presenter.presentNode(node)));
       siblings.add(presented.createElement(name, warnings, parent.scope));
-      writeNumber(node, siblings.getLast());
+      hullNumbers.writeNumber(node, siblings.getLast());
       for (Id further : context.presenter.listFurtherReusedNodes(node)) {
         if (Role.fromType(tree.getType(further)) == Role.ITEM) {
           List<XmlNode> content = List.of(createParagraph(filter.formatNotice(), parent));
@@ -223,64 +223,6 @@ final class ElementFactory {
       siblings.add(presented.createElement(node.type(), warnings, parent.scope));
     } else {
       siblings.addAll(warnings);
-    }
-  }
-
-  /**
-   * DITA and S1000D cannot state a number, so a titled, empty section stands for each numbered one
-   * in {@code excluded}.
-   */
-  private void appendSectionPlaceholders(
-      NodeView excluded, XmlNode parent, List<XmlNode> siblings) {
-    if (targetVocabulary != Vocabulary.DITA && targetVocabulary != Vocabulary.S1000D) {
-      return;
-    }
-    String notice = presenter.hullFilter.formatNotice();
-    index.document.walkSubtree(
-        excluded.id(),
-        (node, _) -> {
-          if (!tree.isSection(node)) {
-            return Role.fromType(node.type()) == Role.OTHER;
-          } else if (!presenter.numberNode(node).path().isEmpty()) {
-            siblings.add(createSectionPlaceholder(node, notice, parent.scope));
-          }
-          return false;
-        });
-  }
-
-  private XmlNode createSectionPlaceholder(NodeView section, String title, String scope) {
-    boolean isEntry = tree.isMapEntry(section) && !layout.isPresented(section);
-    boolean isModule = section.type().matches("dmodule|pm|pmEntry");
-    XmlNode heading =
-        XmlNode.createElement(
-            isModule ? "pmEntryTitle" : Titles.DEFAULT_NAME, List.of(XmlNode.createText(title)));
-    XmlNode placeholder =
-        presented.createElement(
-            isEntry
-                ? section.type().replaceFirst("topicref|keydef", "topichead")
-                : isModule ? "pmEntry" : "section",
-            isEntry ? List.of() : List.of(heading),
-            scope);
-    placeholder.setAttribute("navtitle", isEntry ? title : null);
-    placeholder.nodeId = section.id();
-    return placeholder;
-  }
-
-  /** States the number of {@code node} in DocBook, where a hull filter could change the count. */
-  private void writeNumber(NodeView node, XmlNode element) {
-    if (presenter.hullFilter.hull == null || !targetVocabulary.isDocBook()) {
-      return;
-    }
-    if (element.name.equals("listitem")) {
-      Integer ordinal = presenter.findContinuedOrdinal(node);
-      element.setAttribute(
-          "override", ordinal == null ? node.attributes().get("override") : ordinal.toString());
-    } else if (Role.fromType(node.type()) != Role.ITEM
-        && !node.attributes().containsKey("label")
-        && Schema.getSchema(targetVocabulary).findType(element.name) instanceof ElementType type
-        && type.declaresAttribute("label")) {
-      String number = presenter.numberNode(node).path();
-      element.setAttribute("label", number.isEmpty() ? null : number);
     }
   }
 
@@ -304,7 +246,7 @@ final class ElementFactory {
     element.nodeId = node.id();
     finishElement(element);
     writeTargetId(node, element);
-    writeNumber(node, element);
+    hullNumbers.writeNumber(node, element);
     element.setChildLoader(() -> loadChildren(node, element, context.override, spellsOutNotices));
     pictures.expandImage(element);
     appendStartNumber(node, parent, siblings);
@@ -399,7 +341,7 @@ final class ElementFactory {
     }
     if (context.reuseDepth == 0) {
       writeTargetId(node, element);
-      writeNumber(node, element);
+      hullNumbers.writeNumber(node, element);
     }
     element.nodeId =
         context.reuseDepth == 0 || presentation.role() == Role.SECTION ? node.id() : null;

@@ -149,7 +149,9 @@ final class DocumentReader {
   private void readElement(XMLStreamReader2 reader, XmlHandler handler)
       throws IOException, XMLStreamException {
     XmlNode element = readStartTag(reader);
-    if (!XINCLUDE_NAMESPACE.equals(reader.getNamespaceURI())) {
+    if (element.name.equals("textdata") && element.attributes.containsKey("fileref")) {
+      readTextData(reader, element, handler);
+    } else if (!XINCLUDE_NAMESPACE.equals(reader.getNamespaceURI())) {
       includes.enterElement(element);
       Path outerBase = declaredBase;
       declaredBase = findDeclaredBase(element);
@@ -208,6 +210,22 @@ final class DocumentReader {
         default -> handler.addLeaf(readLeaf(reader));
       }
     }
+  }
+
+  /** DocBook's {@code textdata} includes a text file. Its parent takes text only in a phrase. */
+  private void readTextData(XMLStreamReader2 reader, XmlNode data, XmlHandler handler)
+      throws IOException, XMLStreamException {
+    XmlNode include = XmlNode.createElement("include", List.of());
+    include.setAttribute("href", data.attributes.get("fileref"));
+    include.setAttribute("parse", "text");
+    include.setAttribute("encoding", data.attributes.get("encoding"));
+    for (String name : List.of("encoding", "fileref", "format")) {
+      data.setAttribute(name, null);
+    }
+    data.name = "phrase";
+    handler.startElement(data);
+    readInclude(reader, include, handler);
+    handler.endElement();
   }
 
   private void readInclude(XMLStreamReader2 reader, XmlNode include, XmlHandler handler)

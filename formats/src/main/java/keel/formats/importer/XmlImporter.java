@@ -107,6 +107,8 @@ public final class XmlImporter {
     sources.reportMissingFiles(options.missingFileListener());
     if (importer.vocabulary == Vocabulary.S1000D) {
       root = ModuleDigest.addDigests(root);
+    } else if (importer.vocabulary == Vocabulary.DITA) {
+      ReusedCells.copySpans(root);
     }
     return new ImportedManual(
         ImportScopes.bindScopes(root), List.of(), importer.pictures, sources.listSkippedFiles());

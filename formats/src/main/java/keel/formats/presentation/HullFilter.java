@@ -201,10 +201,10 @@ public final class HullFilter {
 
   /** Returns whether {@code node} is a note or a warning, or is in one. */
   boolean isInAdmonition(NodeView node) {
-    return tree.listPath(node).stream()
-        .anyMatch(
-            step ->
-                Role.fromType(step.type()).isAdmonition() || presenter.warnings.isWarning(step));
+    List<NodeView> path = tree.listPath(node);
+    // The types go first, because Warnings asks this about each note to find its severity.
+    return path.stream().anyMatch(step -> Role.fromType(step.type()).isAdmonition())
+        || path.stream().anyMatch(presenter.warnings::isWarning);
   }
 
   /** A condition with an open conflict may yet include the hull. */

@@ -335,7 +335,9 @@ public final class ReferencePresenter {
         endTerm != null
             ? formatContent(endTerm)
             : target != null
-                ? selectPresenter(target).describeTarget(target)
+                ? isLink || isBranch
+                    ? selectPresenter(target).describeTarget(target)
+                    : describeTerm(element, target)
                 : Objects.requireNonNullElseGet(
                     findOtherFile(element), () -> describeMissing(element));
     if (target != null && target.node().state() == NodeState.DELETED) {
@@ -344,6 +346,23 @@ public final class ReferencePresenter {
       text += describeFootnoteSection(element, target);
     }
     return createWords((isBranch ? " Go to " + text : text) + describeExclusion(target), link);
+  }
+
+  /** A key that is no link stands for the title of its topic, or for a glossary's abbreviation. */
+  private String describeTerm(Markup element, Targets.Target target) {
+    NodeView topic = Objects.requireNonNullElse(tree.findTopic(target.node()), target.node());
+    List<NodeView> abbreviations = new ArrayList<>();
+    if (element.type().equals("abbreviated-form")) {
+      tree.walkNodes(
+          topic,
+          node ->
+              !node.type().matches("glossAcronym|glossAbbreviation") || !abbreviations.add(node));
+    }
+    String text =
+        !abbreviations.isEmpty()
+            ? formatContent(new Targets.Target(abbreviations.getFirst(), null))
+            : target.mark() == null ? formatTitle(topic) : "";
+    return text.isBlank() ? selectPresenter(target).describeTarget(target) : text;
   }
 
   /** Each section counts its own footnotes, so the number of another one's needs that section. */

@@ -335,6 +335,7 @@ public record PrintedReplacement(Presenter presenter, Replacement replacement)
     BitSet partEnds = new BitSet();
     BitSet scriptEdges = new BitSet();
     BitSet signEdges = new BitSet();
+    BitSet prefixEnds = new BitSet();
     partEnds.set(text.length());
     Matcher sign = EXPONENT_SIGN.matcher(text).useTransparentBounds(true);
     for (PresentedText.Span span : spans) {
@@ -349,6 +350,7 @@ public record PrintedReplacement(Presenter presenter, Replacement replacement)
       if (SCRIPT_STYLES.contains(span.style())) {
         scriptEdges.set(from);
         scriptEdges.set(to);
+        prefixEnds.set(to, prefixEnds.get(to) || isPrefixScript(text, from, to, span, spans));
         if (replacement.isWholeWord() && sign.region(from, to).lookingAt()) {
           signEdges.set(from, from + 2);
         }
@@ -367,12 +369,46 @@ public record PrintedReplacement(Presenter presenter, Replacement replacement)
       if (offset >= previousEnd
           && !signEdges.get(offset)
           && !signEdges.get(range.to())
+          && !detachesPrefix(text, range, prefixEnds)
           && !misreadsNumber(text.substring(offset, range.to()), offset, scriptEdges)) {
         matches.add(running.createMatch(range));
         previousEnd = range.to();
       }
     }
     return matches;
+  }
+
+  /** Returns whether the script {@code span} is a numerator, or precedes its word as in ¹⁴C. */
+  private static boolean isPrefixScript(
+      String text, int from, int to, PresentedText.Span span, List<PresentedText.Span> spans) {
+    if (to >= text.length() || !DIGITS.matcher(text.substring(from, to)).matches()) {
+      return false;
+    }
+    return from == 0
+        || !Character.isLetterOrDigit(text.codePointBefore(from))
+        || ("/⁄".indexOf(text.charAt(to)) >= 0
+            && spans.stream()
+                .anyMatch(
+                    other -> other.style().equals("subscript") && other.from() == span.to() + 1));
+  }
+
+  /**
+   * Returns whether {@code range} leaves no number before the character that follows a prefix
+   * script, so that other text would be raised, as 0.5 in place of ¹/₂.
+   */
+  private static boolean detachesPrefix(String text, RangeReplacement range, BitSet prefixEnds) {
+    return !range.insert().isEmpty()
+        && prefixEnds.get(range.from() + 1, range.to()).stream()
+            .map(offset -> text.codePointAt(range.from() + 1 + offset))
+            .filter(next -> Character.isLetter(next) || next == '/' || next == '⁄')
+            .anyMatch(
+                next ->
+                    DIGITS
+                        .matcher(range.insert())
+                        .results()
+                        .noneMatch(
+                            number ->
+                                range.insert().startsWith(Character.toString(next), number.end())));
   }
 
   /** Searches each part of {@code text} separately, and returns the offsets in {@code text}. */
