@@ -53,7 +53,8 @@ class HullApiTest {
     assertThat(searchManual("&hull=H2&release=A"))
         .containsExactly("Fumes in the tank.", "Weld the tank.");
     assertThat(searchManual("&hull=H1&release=A")).hasSize(4);
-    assertThat(searchManual("&hull=H2")).hasSize(4);
+    assertThat(searchManual("&hull=H2"))
+        .containsExactly("Open the tank.", "Fumes in the tank.", "Weld the tank.");
     assertThat(peer.sendGet("/sections/" + chapter + "?hull=H2&release=A").getJson().toString())
         .contains("For hull H2 only. A, issued", "[Not for hull H2]", "Fumes", "Weld")
         .doesNotContain("Open the tank", "Thruster");
