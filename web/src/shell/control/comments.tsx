@@ -86,7 +86,7 @@ async function openCommentDialog(workspace: Workspace): Promise<void> {
         onSubmit={async (getField) => {
           await postEdit(workspace, `/nodes/${node.id}/comments`, {
             text: getField("text"),
-            ...(quote && { quote, from, revision: node.revision }),
+            ...(quote && { quote, from }),
             ...(getField("isProposed") && { replacement: getField("replacement") }),
           });
           onDone();
