@@ -19,6 +19,7 @@ import keel.peer.api.Api;
 import keel.peer.api.context.ApiContext;
 import keel.peer.api.context.Authorizer;
 import keel.peer.api.context.NetworkControl;
+import keel.peer.api.context.TextMergeQueue;
 import keel.peer.api.events.EventStream;
 import keel.peer.api.metrics.EditMetrics;
 import keel.peer.http.Exchange;
@@ -333,18 +334,21 @@ public final class Peer implements AutoCloseable {
     links.addListener(new ConnectivityLog(links, threads.getRequestWorker()));
     PastStates states = new PastStates(options.dataDirectory(), opened, threads.getStreamWorker());
     pastStates = states;
-    return Api.createRouter(
-        new ApiContext(
-            opened,
-            links,
-            authorizer,
-            links.attachReplica(opened, states),
-            states,
-            stream,
-            editMetrics,
-            threads.getRequestWorker(),
-            threads.getStreamWorker()),
-        options.dataDirectory());
+    Router router =
+        Api.createRouter(
+            new ApiContext(
+                opened,
+                links,
+                authorizer,
+                links.attachReplica(opened, states),
+                states,
+                stream,
+                editMetrics,
+                threads.getRequestWorker(),
+                threads.getStreamWorker()),
+            options.dataDirectory());
+    router.setMergeOffloader(new TextMergeQueue(opened, threads.getMergeWorker()));
+    return router;
   }
 
   private void scheduleMaintenance(Replica opened) {

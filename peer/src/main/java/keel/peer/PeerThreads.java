@@ -15,6 +15,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import keel.peer.http.Exchange;
 import keel.replication.Scheduler;
 import keel.storage.StorageEnvironment;
 
@@ -30,6 +31,7 @@ final class PeerThreads implements Scheduler {
 
   private static final int BLOB_WORKER_COUNT = 4;
   private static final int REQUEST_WORKER_COUNT = 4;
+  private static final int MERGE_WORKER_COUNT = 2;
   private static final int STREAM_WORKER_COUNT = 16;
   private static final int MAX_QUEUED_REQUEST_COUNT = 256;
   private static final int IDLE_SECONDS = 10;
@@ -49,6 +51,14 @@ final class PeerThreads implements Scheduler {
   private final ThreadPoolExecutor requestWorker =
       createPool(
           "keel-request", REQUEST_WORKER_COUNT, new ArrayBlockingQueue<>(MAX_QUEUED_REQUEST_COUNT));
+  private final ThreadPoolExecutor readWorker =
+      createPool(
+          "keel-read", REQUEST_WORKER_COUNT, new ArrayBlockingQueue<>(MAX_QUEUED_REQUEST_COUNT));
+
+  /** Its queue has at most one task for each text that a request waits for. */
+  private final ThreadPoolExecutor mergeWorker =
+      createPool("keel-merge", MERGE_WORKER_COUNT, new LinkedBlockingQueue<>());
+
   private final ThreadPoolExecutor streamWorker =
       createPool(
           "keel-stream", STREAM_WORKER_COUNT, new ArrayBlockingQueue<>(MAX_QUEUED_REQUEST_COUNT));
@@ -68,8 +78,13 @@ final class PeerThreads implements Scheduler {
     return eventLoop;
   }
 
+  /** Reads have workers of their own, so that no edit queues behind them. */
   Executor getRequestWorker() {
-    return requestWorker;
+    return task -> (task instanceof Exchange.ReadStep ? readWorker : requestWorker).execute(task);
+  }
+
+  Executor getMergeWorker() {
+    return mergeWorker;
   }
 
   Executor getBlobWorker() {
@@ -110,6 +125,8 @@ final class PeerThreads implements Scheduler {
   void stopThreads() {
     // No interrupt: it would close any file channel that a worker is reading.
     requestWorker.shutdown();
+    readWorker.shutdown();
+    mergeWorker.shutdown();
     streamWorker.shutdown();
     group.shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS).awaitUninterruptibly();
     sync.shutdown();

@@ -131,6 +131,28 @@ class RecoveryApiTest {
   }
 
   @Test
+  void shortPagesOfALongHistoryHaveAllVersions() throws Exception {
+    String node = ids.get(1);
+    for (int round = 0; round < 20; round++) {
+      peer.applyEdit("{'op':'text','node':'%s','offset':0,'insert':'Step %s. '}", node, round);
+      String part =
+          peer.applyEdit("{'op':'splitText','node':'%s','offset':5}", node)
+              .get("created")
+              .get(0)
+              .asText();
+      peer.applyEdit("{'op':'text','node':'%s','offset':0,'insert':'A'}", part);
+      peer.applyEdit("{'op':'joinText','node':'%s','target':'%s'}", part, node);
+    }
+    String history = "/nodes/" + node + "/history?limit=";
+
+    for (String field : List.of("text", "changes")) {
+      assertThat(readPages(history + 7, field))
+          .hasSizeGreaterThan(60)
+          .isEqualTo(readPages(history + 1000, field));
+    }
+  }
+
+  @Test
   void refusesBadRequests() throws Exception {
     String revert = "/nodes/" + ids.get(1) + "/revert";
     String other =

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import keel.core.Difference;
 import keel.core.Edit;
 import keel.core.EditRange;
@@ -94,8 +95,11 @@ public interface Replica {
   /** Returns the number of visible nodes, in constant time. */
   int getNodeCount();
 
-  /** Has a worker read the whole manual at the present version, and hash what it shows. */
-  CompletableFuture<Long> hashShownContent();
+  /**
+   * Has a worker read the whole manual at the present version, and hash what it shows. The worker
+   * polls {@code isCancelled}, and fails the future once it has stopped for that.
+   */
+  CompletableFuture<Long> hashShownContent(BooleanSupplier isCancelled);
 
   /**
    * Integrates and logs remote edits, each the next of its site. After an exception, {@link

@@ -51,7 +51,9 @@ public record StoredHistory(DocumentSnapshot snapshot, StoredEdits edits) {
    * root}.
    */
   public RevertPlan planRevert(List<Edit> reverted, Id root) {
-    RevertPlanner planner = snapshot.startRevert(reverted);
+    boolean isWhole = root.equals(snapshot.getRootId());
+    RevertPlanner planner =
+        isWhole ? snapshot.startRevert(reverted) : snapshot.startRevert(reverted, root);
     if (!planner.isComplete()) {
       List<Id> sources = planner.listSourceNodes();
       if (listReplayableNodes(sources).size() == sources.size()) {
@@ -65,7 +67,7 @@ public record StoredHistory(DocumentSnapshot snapshot, StoredEdits edits) {
       throw createUnavailable("other edits of the same content, which the revert needs");
     }
     List<Edit> retained =
-        root.equals(snapshot.getRootId())
+        isWhole
             ? reverted
             : reverted.stream().filter(planner.retainSubtree(snapshot.getNode(root).id())).toList();
     return new RevertPlan(planner.planOperations(), retained);

@@ -8,6 +8,7 @@ import keel.core.FixedVersion;
 import keel.core.Id;
 import keel.core.MalformedDataException;
 import keel.core.Version;
+import keel.core.WorkScope;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.OrderKeys;
@@ -54,6 +55,7 @@ public final class EditDecoder extends ByteEntryDecoder {
 
   /** Decodes without a document: unknown sites are added to {@code sites} without declarations. */
   public static void inspect(Edit edit, SiteTable sites, StepSink sink) {
+    WorkScope.checkCancellation();
     int siteIndex = sites.findIndex(edit.site());
     EditDecoder decoder = new EditDecoder(sites, null);
     decoder.open(edit, siteIndex < 0 ? sites.defineSite(edit.site(), 0, 1) : siteIndex);

@@ -79,7 +79,8 @@ public final class BlobReferences implements NodeStore.RecordVisitor {
 
   /** Returns false if no node of {@code document} has ever named a blob. */
   public static boolean mayNameBlob(Document document) {
-    return document.hasSymbol(Blob.ATTRIBUTE) || document.hasSymbol(Mark.OBJECT_ATTRIBUTE);
+    return document.mayHaveAttribute(Blob.ATTRIBUTE)
+        || document.mayHaveAttribute(Mark.OBJECT_ATTRIBUTE);
   }
 
   /** Returns false if {@code edit} certainly writes no hash. */

@@ -1,6 +1,7 @@
 package keel.core.document;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -11,10 +12,12 @@ import keel.core.EmptyNodeStore;
 import keel.core.Id;
 import keel.core.KeyedRequest;
 import keel.core.MalformedDataException;
+import keel.core.MergeLimitException;
 import keel.core.NodeStore;
 import keel.core.Operation;
 import keel.core.TreeChange;
 import keel.core.Version;
+import keel.core.WorkScope;
 import keel.core.codec.EditSteps;
 import keel.core.codec.EditedNodes;
 import keel.core.codec.EncodedComposition;
@@ -25,6 +28,7 @@ import keel.core.event.ExecutedForm;
 import keel.core.ot.IndexedIntegrator;
 import keel.core.ot.Step;
 import keel.core.paragraph.NodeText;
+import keel.core.state.Entry;
 import keel.core.state.Node;
 import keel.core.state.NodeSource;
 import keel.core.state.NodeTable;
@@ -47,6 +51,8 @@ import org.jspecify.annotations.Nullable;
  * BulkEdit}. At most one fork is open, and no checkpoint may start or be installed meanwhile.
  */
 public final class Document extends StateView {
+  /** What the document's thread spends on text merges in one step: about 100 ms. */
+  public static final long MERGE_WORK_LIMIT = 5_000_000;
 
   private final NodeRecords records;
   private final NodeTable nodes;
@@ -191,6 +197,7 @@ public final class Document extends StateView {
       PendingEdit pending = new LocalEdit(builder, wallClockMillis, author);
       isEditPending = true;
       isPrepared = true;
+      WorkScope.removeMergeLimit();
       return pending;
     } finally {
       if (!isPrepared) {
@@ -325,11 +332,28 @@ public final class Document extends StateView {
     return new DocumentSnapshot(copy, records.copy(copy));
   }
 
-  /** Returns whether any record has had {@code symbol} as a type or as the name of an attribute. */
-  boolean hasSymbol(String symbol) {
+  /**
+   * Returns true at least if a node or a mark has had the attribute {@code name}. It encodes no
+   * node.
+   */
+  boolean mayHaveAttribute(String name) {
     checkNoPendingEdit();
-    nodes.saveNodes();
-    return header.symbols.contains(symbol);
+    return header.symbols.contains(name)
+        || nodes.hasUnsavedNode(
+            node -> Arrays.stream(node.getEntries()).anyMatch(entry -> hasAttribute(entry, name)));
+  }
+
+  private static boolean hasAttribute(Entry entry, String name) {
+    return switch (entry) {
+      case Entry.Value value -> value.name().equals(name);
+      case Entry.Markup markup -> markup.attributes().containsKey(name);
+      case Entry.MarkTombstone tombstone -> hasAttribute(tombstone.markup(), name);
+      case Entry.TextSides sides ->
+          sides.sides().stream()
+              .flatMap(side -> side.marks().stream())
+              .anyMatch(mark -> mark.attributes().containsKey(name));
+      default -> false;
+    };
   }
 
   /**
@@ -371,7 +395,7 @@ public final class Document extends StateView {
               if (nodes.getTouchedNodes().stream().anyMatch(Node::hasDerivedText)) {
                 listener.onTextMergeStarted();
               }
-              return computeChanges();
+              return computeChangesWithinLimit();
             });
     commitEdits(edits);
     notifyListener(edits.getLast(), changes);
@@ -432,6 +456,16 @@ public final class Document extends StateView {
     checkNoPendingEdit();
     if (editsSinceFork != null) {
       throw new IllegalStateException("a bulk merge or edit is neither committed nor aborted");
+    }
+  }
+
+  /** Returns null for an edit whose text merge would delay the local saves. */
+  private @Nullable List<TreeChange> computeChangesWithinLimit() {
+    try {
+      return WorkScope.<@Nullable List<TreeChange>>callWithMergeLimit(
+          MERGE_WORK_LIMIT, this::computeChanges);
+    } catch (MergeLimitException _) {
+      return null;
     }
   }
 

@@ -23,6 +23,7 @@ import keel.core.NodeState;
 import keel.core.NodeStore;
 import keel.core.NodeView;
 import keel.core.Position;
+import keel.core.WorkScope;
 import keel.core.codec.EncodedComposition;
 import keel.core.conflict.ChoiceConflicts;
 import keel.core.history.ChangeFinder;
@@ -40,6 +41,7 @@ import keel.core.history.ReadMark;
 import keel.core.history.SideHistory;
 import keel.core.history.SubtreeEdits;
 import keel.core.paragraph.NodeViews;
+import keel.core.paragraph.TextResolution;
 import keel.core.revert.RevertPlanner;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
@@ -70,6 +72,7 @@ public final class DocumentSnapshot extends StateView {
   private static final int CACHED_PARENT_COUNT = 256;
 
   private static final int CACHED_LARGE_NODE_COUNT = 64;
+  private static final int CACHED_MEMBER_COUNT = 1 << 15;
 
   /** A node with this many children is not decoded again for each of them. */
   private static final int MIN_CACHED_CHILD_COUNT = 256;
@@ -101,6 +104,16 @@ public final class DocumentSnapshot extends StateView {
           private final @Nullable Node[] parents = new Node[CACHED_PARENT_COUNT];
           private final Long2ObjectLinkedOpenHashMap<Node> largeNodes =
               new Long2ObjectLinkedOpenHashMap<>(1);
+          private final Long2ObjectLinkedOpenHashMap<Node> members =
+              new Long2ObjectLinkedOpenHashMap<>(0);
+
+          @Override
+          public void retainMember(Node member) {
+            members.putAndMoveToLast(member.id, member);
+            if (members.size() > CACHED_MEMBER_COUNT) {
+              members.removeFirst();
+            }
+          }
 
           @Override
           public @Nullable Node getParent(Node node) {
@@ -124,7 +137,9 @@ public final class DocumentSnapshot extends StateView {
 
           @Override
           public @Nullable Node findNode(long id) {
+            WorkScope.checkCancellation();
             Node node = largeNodes.getAndMoveToLast(id);
+            node = node == null ? members.getAndMoveToLast(id) : node;
             if (node == null) {
               node = records.loadNode(id);
               if (node != null
@@ -142,7 +157,13 @@ public final class DocumentSnapshot extends StateView {
           public boolean readOutline(long id, NodeOutline outline, NodeOutline.Detail detail) {
             return records.readOutline(id, outline, detail);
           }
+
+          @Override
+          public boolean isCommitted() {
+            return true;
+          }
         };
+    nodes.setSharedMerges(header.merges);
     parentFinder = new ParentFinder(nodes);
   }
 
@@ -204,6 +225,12 @@ public final class DocumentSnapshot extends StateView {
     return rootId == header.summary.rootId
         ? listConflicts()
         : queryConflicts(index -> index.listConflicts(nodes, rootId));
+  }
+
+  /** Merges the text of {@code id}, so that the document and its other snapshots need not. */
+  public void shareTextMerge(Id id) {
+    // Only a scope measures the merge.
+    WorkScope.callUnlimited(() -> TextResolution.of(nodes, nodes.getTextFamily(lookUp(id))));
   }
 
   /** Returns the parent of {@code id}, or null for the root. It merges no text. */
@@ -291,7 +318,13 @@ public final class DocumentSnapshot extends StateView {
 
   /** Starts to plan the revert of {@code edits}, which this state must hold. */
   public RevertPlanner startRevert(Collection<Edit> edits) {
-    return new RevertPlanner(nodes, header.version, createEditSubjects(), edits);
+    return new RevertPlanner(nodes, header.version, createEditSubjects(), edits, null);
+  }
+
+  /** As above, for a caller of {@link RevertPlanner#retainSubtree}. It replays fewer nodes. */
+  public RevertPlanner startRevert(Collection<Edit> edits, Id root) {
+    return new RevertPlanner(
+        nodes, header.version, createEditSubjects(), edits, header.sites.unpack(lookUp(root).id));
   }
 
   public EditSubjects createEditSubjects() {

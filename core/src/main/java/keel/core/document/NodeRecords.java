@@ -99,7 +99,8 @@ final class NodeRecords implements NodeBacking {
     if (record == null) {
       return null;
     }
-    Node node = decoder.decode(id, record);
+    Node node = header.decodedRecords.findNode(record.getArray());
+    node = node != null ? node : decoder.decode(id, record);
     OverlayState state = states.get(id);
     if (state != null) {
       state.applyTo(node);
@@ -135,7 +136,9 @@ final class NodeRecords implements NodeBacking {
 
   @Override
   public void saveNode(Node node) {
-    changes.put(node.id, encoder.encode(node));
+    byte[] record = encoder.encode(node);
+    changes.put(node.id, record);
+    header.decodedRecords.addRecord(record, node);
     states.remove(node.id);
     if (!node.isListed) {
       unlisted.addNode(node.placement.family(), node.id);

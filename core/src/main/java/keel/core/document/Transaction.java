@@ -43,6 +43,7 @@ final class Transaction {
     this.records = records;
     this.observer = observer;
     nodes = new NodeTable(header.sites, records);
+    nodes.setSharedMerges(header.merges);
     tables = new TableSummaries(nodes);
     tree = new TreeResolver(nodes, header.summary);
     steps = new IndexedIntegrator(nodes, tree, observer);

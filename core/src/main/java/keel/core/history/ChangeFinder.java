@@ -1,7 +1,10 @@
 package keel.core.history;
 
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -11,6 +14,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import keel.core.Change;
 import keel.core.Id;
 import keel.core.Mark;
@@ -30,12 +34,14 @@ import org.jspecify.annotations.Nullable;
 public final class ChangeFinder {
   private static final String BREAK = String.valueOf(Words.PARAGRAPH_BREAK);
 
-  private final ComparedState before;
+  final ComparedState before;
   private final ComparedState after;
-  private final Set<Id> comparedIds = new HashSet<>();
+  private Set<Id> comparedIds = new HashSet<>();
+  private final Long2LongMap sharedPredecessors = new Long2LongOpenHashMap(0);
   private final List<Change> changes = new ArrayList<>();
+  private final Map<List<Id>, List<Change>> changesByCandidates = new HashMap<>();
 
-  private ChangeFinder(ComparedState before, ComparedState after) {
+  ChangeFinder(ComparedState before, ComparedState after) {
     this.before = before;
     this.after = after;
   }
@@ -49,6 +55,38 @@ public final class ChangeFinder {
     ChangeFinder finder = new ChangeFinder(before, after);
     candidates.forEach(finder::compareNode);
     return finder.changes;
+  }
+
+  /**
+   * As {@link #listChanges} for one node. The nodes that were joined to one host share its result.
+   */
+  List<Change> listChangesOf(Id id) {
+    List<Id> candidates = listSubstitutes(id);
+    return new ArrayList<>(
+        changesByCandidates.computeIfAbsent(
+            candidates,
+            _ -> {
+              comparedIds = new HashSet<>();
+              changes.clear();
+              candidates.forEach(this::compareNode);
+              return List.copyOf(changes);
+            }));
+  }
+
+  /** A node that is joined now and was not shown before has only the changes of these nodes. */
+  private List<Id> listSubstitutes(Id id) {
+    Node old = before.findNode(id);
+    Node node = after.findNode(id);
+    if (node == null
+        || node.state.isVisible()
+        || (old != null && old.state.isVisible())
+        || after.findHost(id).equals(id)) {
+      return List.of(id);
+    }
+    Id predecessor = before.isMember(id) ? null : findTextPredecessor(node);
+    return Stream.of(before.findHost(id), after.findHost(id), predecessor)
+        .filter(other -> other != null && !other.equals(id))
+        .toList();
   }
 
   /**
@@ -118,10 +156,16 @@ public final class ChangeFinder {
 
   /** A new part may have taken text that has been deleted or replaced since. */
   private void comparePredecessor(Node node) {
-    Id predecessor = node.textFamily == node.id ? null : after.findSharedPredecessor(node, before);
+    Id predecessor = findTextPredecessor(node);
     if (predecessor != null) {
       compareNode(predecessor);
     }
+  }
+
+  private @Nullable Id findTextPredecessor(Node node) {
+    return node.textFamily == node.id
+        ? null
+        : after.findSharedPredecessor(node, before, sharedPredecessors);
   }
 
   private void compareRemoved(Id id, Node old, @Nullable Node node) {
@@ -181,7 +225,7 @@ public final class ChangeFinder {
     boolean isSplit =
         node.childFamily != node.id
             || (node.textFamily != node.id && after.hasSharedText(id, before));
-    Id predecessor = isSplit ? after.findSharedPredecessor(node, before) : null;
+    Id predecessor = isSplit ? after.findSharedPredecessor(node, before, sharedPredecessors) : null;
     return predecessor == null ? null : before.findHost(predecessor);
   }
 

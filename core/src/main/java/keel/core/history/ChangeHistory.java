@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -17,6 +18,7 @@ import keel.core.Edit;
 import keel.core.FixedVersion;
 import keel.core.Id;
 import keel.core.NodeState;
+import keel.core.WorkScope;
 import keel.core.state.Entry;
 import keel.core.state.Node;
 import keel.core.tree.Candidates;
@@ -34,6 +36,9 @@ public final class ChangeHistory {
   private final EditReader edits;
   private @Nullable PastTree pastTree;
 
+  /** Each compares the state at the mark of {@link #pastTree} with the current one. */
+  private final IdentityHashMap<LongSet, ChangeFinder> findersByComponent = new IdentityHashMap<>();
+
   public ChangeHistory(
       ComparedState current, Collection<Id> nodes, EditReader edits, boolean hasGaps) {
     this.current = current;
@@ -48,8 +53,25 @@ public final class ChangeHistory {
   public List<Change> listUnreadChanges(Id node, ReadMark mark, ChangeReader reader) {
     LongSet component = steps.findComponent(node);
     PastTree tree = getPastTree(mark, reader);
-    if (component == null || !component.longStream().allMatch(tree::hasCompletePath)) {
+    ChangeFinder finder =
+        component == null
+            ? null
+            : findersByComponent.computeIfAbsent(component, _ -> createFinder(component, tree));
+    if (finder == null) {
       return List.of(createUnknownChange(node));
+    }
+    List<Change> changes = finder.listChangesOf(node);
+    Change.Kind kind = findRetentionChange(node, finder.before);
+    if (kind != null && changes.stream().noneMatch(change -> change.node().equals(node))) {
+      changes.add(new Change(node, kind, null, "", "", null));
+    }
+    return changes;
+  }
+
+  /** Returns null if a gap of the history hides where a node of {@code component} was. */
+  private @Nullable ChangeFinder createFinder(LongSet component, PastTree tree) {
+    if (!component.longStream().allMatch(tree::hasCompletePath)) {
+      return null;
     }
     boolean[] hasUnreadEdit = {false};
     ComparedState before =
@@ -57,16 +79,11 @@ public final class ChangeHistory {
             component,
             replayed -> resolveInTree(replayed, tree),
             edit -> {
-              boolean isRead = mark.version().contains(edit.getId());
-              hasUnreadEdit[0] |= !isRead && !reader.isAuthorOf(edit);
+              boolean isRead = tree.mark.version().contains(edit.getId());
+              hasUnreadEdit[0] |= !isRead && !tree.reader.isAuthorOf(edit);
               return isRead || !hasUnreadEdit[0];
             });
-    List<Change> changes = ChangeFinder.listChanges(before, current, List.of(node));
-    Change.Kind kind = findRetentionChange(node, before);
-    if (kind != null && changes.stream().noneMatch(change -> change.node().equals(node))) {
-      changes.add(new Change(node, kind, null, "", "", null));
-    }
-    return changes;
+    return new ChangeFinder(before, current);
   }
 
   /** Returns whether the descendants of the deleted {@code id} have shown or hidden it. */
@@ -83,6 +100,7 @@ public final class ChangeHistory {
   private PastTree getPastTree(ReadMark mark, ChangeReader reader) {
     if (pastTree == null || !pastTree.mark.equals(mark) || !pastTree.reader.equals(reader)) {
       pastTree = new PastTree(current, mark, reader, edits);
+      findersByComponent.clear();
       pastTree.loadEntries(
           LongArrayList.toList(
               LongStream.concat(steps.sourceIds.longStream(), steps.parentIds.longStream())));
@@ -189,6 +207,7 @@ public final class ChangeHistory {
     NodeReplay replay = new NodeReplay(current.nodes().sites, component, true);
     FixedVersion.Builder version = new FixedVersion.Builder();
     for (StoredSteps.Step step : steps.listSteps(component)) {
+      WorkScope.checkCancellation();
       if (isIncluded.test(step.edit())) {
         step.action().accept(replay);
         version.accept(step.edit().site(), step.edit().lastCounter());

@@ -1,5 +1,7 @@
 package keel.core.history;
 
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
@@ -12,6 +14,7 @@ import keel.core.state.EntryKind;
 import keel.core.state.Node;
 import keel.core.state.NodeSource;
 import keel.core.state.OrderKeys;
+import keel.core.state.PackedIds;
 import keel.core.state.SiteTable;
 import keel.core.tree.Joins;
 import keel.core.tree.Parts;
@@ -49,14 +52,28 @@ public record ComparedState(NodeSource nodes, Version version, NodeSource tree) 
 
   /** Returns the nearest member before the split-off {@code node} that {@code other} has too. */
   @Nullable Id findSharedPredecessor(Node node, ComparedState other) {
+    return findSharedPredecessor(node, other, new Long2LongOpenHashMap(0));
+  }
+
+  /** As above. {@code results} has those of earlier calls, by member, and gets the new ones. */
+  @Nullable Id findSharedPredecessor(Node node, ComparedState other, Long2LongMap results) {
     Boundaries boundaries = Parts.getBoundaries(nodes, node);
-    for (int index = boundaries.findMember(node.id) - 1; index >= 0; index--) {
-      Id member = getId(boundaries.getMember(index));
-      if (other.isMember(member)) {
-        return member;
+    int end = boundaries.findMember(node.id);
+    int index = end;
+    long shared = PackedIds.NONE;
+    for (; index > 0; index--) {
+      if (results.containsKey(boundaries.getMember(index))) {
+        shared = results.get(boundaries.getMember(index));
+        break;
+      } else if (other.isMember(getId(boundaries.getMember(index - 1)))) {
+        shared = boundaries.getMember(index - 1);
+        break;
       }
     }
-    return null;
+    for (index = Math.max(1, index); index <= end; index++) {
+      results.put(boundaries.getMember(index), shared);
+    }
+    return shared == PackedIds.NONE ? null : getId(shared);
   }
 
   /** Returns the members directly after {@code id} that {@code other} lacks. */

@@ -2,6 +2,7 @@ package keel.core.history;
 
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
@@ -114,6 +115,7 @@ public final class ConflictBase {
   }
 
   private List<Entry.TextHead> listHeads(Edit edit) {
-    return TextSteps.decodeEdit(edit, current.sites, replay.getSourceIds()).heads;
+    return TextSteps.decodeEdit(edit, current.sites, replay.getSourceIds(), new LongOpenHashSet(0))
+        .heads;
   }
 }

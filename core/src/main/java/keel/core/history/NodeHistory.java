@@ -20,10 +20,13 @@ import keel.core.conflict.TextConflicts;
 import keel.core.history.NodeVersion.Change;
 import keel.core.paragraph.NodeText;
 import keel.core.paragraph.NodeViews;
+import keel.core.paragraph.TextResolution;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
+import keel.core.state.HiddenSide;
 import keel.core.state.Node;
 import keel.core.state.NodeSource;
+import keel.core.state.PackedIds;
 import keel.core.state.SiteTable;
 import keel.core.tree.Candidates;
 import keel.core.tree.Joins;
@@ -41,6 +44,7 @@ public final class NodeHistory {
   private final TextOrigins origins;
   private final Map<Id, NodeVersion> otherVersions = new LinkedHashMap<>();
   private @Nullable NodeVersion latest;
+  private int inexactVersionCount;
 
   // The merged values after the last edit; its version has those of its author.
   private String shownLabel = "";
@@ -67,6 +71,26 @@ public final class NodeHistory {
   /** Returns the nodes whose edits {@link #applyEdit} needs. */
   public List<Id> listSourceNodes() {
     return replay.listSourceNodes();
+  }
+
+  /**
+   * Replays the next edit without deriving its version, which would merge the text. The versions of
+   * the following edits are approximate until {@link #isExact}.
+   */
+  public void skipEdit(Edit edit) {
+    if (version.contains(edit.getId())) {
+      EditDecoder.inspect(edit, sites, replay);
+      if (replay.finishEdit()) {
+        // The first version is compared with none, and the second with a text that may be no
+        // version.
+        inexactVersionCount = 2;
+      }
+    }
+  }
+
+  /** Returns whether {@link #skipEdit} has no effect on the results of the next edit. */
+  public boolean isExact() {
+    return inexactVersionCount == 0;
   }
 
   /**
@@ -128,6 +152,7 @@ public final class NodeHistory {
     if (changes.isEmpty()) {
       return null;
     }
+    inexactVersionCount = Math.max(0, inexactVersionCount - 1);
     latest =
         new NodeVersion(
             edit.getId(),
@@ -190,6 +215,9 @@ public final class NodeHistory {
     TextConflict.Version authored =
         new TextConflict.Version(
             sites.pack(edit.getId()), shown.getCharacters(), shown.getMarks(sites));
+    if (!hasSideOf(shown, edit)) {
+      return authored;
+    }
     // The version is its author's also where the merge shows another's, so every side is
     // recoverable.
     for (TextConflict conflict : TextConflicts.findOpen(replayed, shown.getNode()).reversed()) {
@@ -204,6 +232,26 @@ public final class NodeHistory {
       }
     }
     return authored;
+  }
+
+  /** Spares the listing of all sides for the many edits that are the author of none. */
+  private boolean hasSideOf(NodeText shown, Edit edit) {
+    Node textFamily = replayed.getTextFamily(shown.getNode());
+    if (!TextConflicts.mayHaveConflict(textFamily)) {
+      return false;
+    }
+    long firstId = sites.pack(new Id(edit.site(), edit.firstCounter()));
+    for (Node family : TextResolution.of(replayed, textFamily).listFamilies()) {
+      for (Entry.TextSides entry : family.<Entry.TextSides>getList(EntryKind.TEXT_SIDE)) {
+        for (HiddenSide side : entry.sides()) {
+          if (side.author() >= firstId
+              && PackedIds.getSiteIndex(side.author()) == PackedIds.getSiteIndex(firstId)) {
+            return true;
+          }
+        }
+      }
+    }
+    return false;
   }
 
   /** Returns the node that now holds the position of {@code earlier}, or null for the root. */

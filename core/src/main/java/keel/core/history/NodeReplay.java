@@ -42,6 +42,7 @@ import org.jspecify.annotations.Nullable;
 public final class NodeReplay implements StepSink {
   private final LongSet sourceIds;
   private final boolean mergesText;
+  private final HeapBacking backing = new HeapBacking();
   private final NodeTable nodes;
   private final EntryOrder order;
   private final StepSink texts;
@@ -64,9 +65,19 @@ public final class NodeReplay implements StepSink {
   NodeReplay(SiteTable sites, LongSet sourceIds, boolean mergesText) {
     this.mergesText = mergesText;
     this.sourceIds = sourceIds;
-    nodes = new NodeTable(sites, new HeapBacking());
+    nodes = new NodeTable(sites, backing);
     order = new EntryOrder(sites);
     texts = new IndexedIntegrator(nodes, new TreeResolver(nodes, new TreeSummary()));
+  }
+
+  /** Returns an independent replay of the finished edits. It shares their entries and texts. */
+  NodeReplay copy() {
+    nodes.evictAllNodes();
+    NodeReplay copy = new NodeReplay(nodes.sites, sourceIds, mergesText);
+    copy.backing.nodes.putAll(backing.nodes);
+    partsByFamily.forEach(
+        (family, parts) -> copy.partsByFamily.put(family, new LongArrayList(parts)));
+    return copy;
   }
 
   /** Returns the nodes whose edits the replay needs. */
@@ -194,7 +205,7 @@ public final class NodeReplay implements StepSink {
   @Override
   public void removeEntry(long nodeId, long entryId) {
     Node node = touchNode(nodeId);
-    int index = node == null ? -1 : node.findEntry(entryId);
+    int index = node == null ? -1 : order.findEntry(node, entryId);
     if (node == null || index < 0) {
       return;
     }

@@ -1,5 +1,9 @@
 package keel.core.history;
 
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -7,8 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Pattern;
-import keel.core.Id;
-import keel.core.codec.EditDecoder;
 import keel.core.conflict.TextConflict;
 import keel.core.conflict.TextConflicts;
 import keel.core.paragraph.TextDifference;
@@ -32,38 +34,42 @@ final class PrunedSides {
   /** An entry of sides, and the heads that the text had when it was written. */
   private record Merge(Patch.Item<TextSides> item, List<TextHead> heads) {}
 
-  private final NodeSource current;
-  private final LongSet sourceIds;
-  private final List<TextSteps> edits;
+  private final HeadVersions versions;
+  private final boolean hasJoin;
+  private final boolean hasMarks;
+  private final boolean hasUncoveredMarks;
 
   /** In causal order. */
-  private final List<Merge> merges = new ArrayList<>();
+  private final Long2ObjectMap<List<Merge>> mergesByAuthor = new Long2ObjectOpenHashMap<>();
+
+  /** The stored entries that have an incomplete side of each author. */
+  private final Long2ObjectMap<LongList> incompleteEntriesByAuthor = new Long2ObjectOpenHashMap<>();
 
   /**
    * {@code edits} are all those of {@code sourceIds}, the sources of {@code node}, in causal order.
    */
   PrunedSides(NodeSource current, Node node, LongSet sourceIds, List<TextSteps> edits) {
-    this.current = current;
-    this.sourceIds = sourceIds;
-    this.edits = edits;
-    addStoredMerges();
+    versions = new HeadVersions(current.sites, sourceIds, edits);
+    hasJoin = edits.stream().anyMatch(steps -> steps.hasJoin);
+    hasMarks = edits.stream().anyMatch(steps -> steps.insertsMark);
+    hasUncoveredMarks = edits.stream().anyMatch(PrunedSides::mayChangeMarksWithoutHead);
+    addStoredMerges(edits);
     addDerivedMerge(TextResolution.of(current, current.getTextFamily(node)));
   }
 
   /** Returns the whole text of the incomplete {@code side}, or null if that is not determined. */
   @Nullable MarkedText replaySide(HiddenSide side) {
     // Whether a join applies depends on the tree, which a replay does not have.
-    if (edits.stream().anyMatch(steps -> steps.hasJoin)) {
+    if (hasJoin) {
       return null;
     }
-    for (Merge merge : merges.reversed()) {
+    for (Merge merge : mergesByAuthor.getOrDefault(side.author(), List.of()).reversed()) {
       for (HiddenSide original : merge.item.content().sides()) {
         // Later typing may have extended the side at either end.
-        int offset = side.text().indexOf(original.text());
-        if (original.author() == side.author()
+        int offset = original.author() == side.author() ? side.text().indexOf(original.text()) : -1;
+        if (offset >= 0
             && original.isIncomplete()
             && !original.isArchived()
-            && offset >= 0
             && countMarkers(original) == countMarkers(side)) {
           List<MarkedText> texts = listCandidateTexts(merge, original);
           if (!texts.isEmpty()) {
@@ -83,10 +89,10 @@ final class PrunedSides {
    * determined. An undo of format 2 removes a mark from concurrent versions too.
    */
   @Nullable MarkedText replayMarks(HiddenSide side) {
-    if (edits.stream().anyMatch(steps -> steps.hasJoin || mayChangeMarksWithoutHead(steps))) {
+    if (hasJoin || hasUncoveredMarks || !hasMarks) {
       return null;
     }
-    for (Merge merge : merges.reversed()) {
+    for (Merge merge : mergesByAuthor.getOrDefault(side.author(), List.of()).reversed()) {
       for (HiddenSide original : merge.item.content().sides()) {
         if (original.author() == side.author() && original.text().equals(side.text())) {
           List<MarkedText> texts = listCandidateTexts(merge, original);
@@ -124,15 +130,21 @@ final class PrunedSides {
 
   /** Returns whether {@code head} follows a merge that hid a side of {@code author}. */
   private boolean followsMergeOf(TextHead head, long author) {
-    return edits.stream()
-        .flatMap(steps -> steps.sideEntries.stream())
-        .map(Patch.Item::content)
-        .filter(entry -> head.covers(entry.id()))
-        .flatMap(entry -> entry.sides().stream())
-        .anyMatch(side -> side.author() == author && side.isIncomplete());
+    return incompleteEntriesByAuthor
+        .getOrDefault(author, LongList.of())
+        .longStream()
+        .anyMatch(head::covers);
   }
 
-  private void addStoredMerges() {
+  private void addMerge(Merge merge) {
+    merge.item.content().sides().stream()
+        .mapToLong(HiddenSide::author)
+        .distinct()
+        .forEach(
+            author -> mergesByAuthor.computeIfAbsent(author, _ -> new ArrayList<>(1)).add(merge));
+  }
+
+  private void addStoredMerges(List<TextSteps> edits) {
     Map<Long, TextHead> headsById = new HashMap<>();
     for (TextSteps steps : edits) {
       List<TextHead> heads =
@@ -142,7 +154,16 @@ final class PrunedSides {
               .mapToObj(headsById::get)
               .filter(Objects::nonNull)
               .toList();
-      steps.sideEntries.forEach(item -> merges.add(new Merge(item, heads)));
+      for (Patch.Item<TextSides> item : steps.sideEntries) {
+        addMerge(new Merge(item, heads));
+        for (HiddenSide side : item.content().sides()) {
+          if (side.isIncomplete()) {
+            incompleteEntriesByAuthor
+                .computeIfAbsent(side.author(), _ -> new LongArrayList(1))
+                .add(item.content().id());
+          }
+        }
+      }
       steps.heads.forEach(head -> headsById.put(head.id(), head));
     }
   }
@@ -153,7 +174,7 @@ final class PrunedSides {
     for (Patch patch : resolution.getPatches()) {
       for (Patch.Item<Entry> item : patch.insertedEntries()) {
         if (item.content() instanceof TextSides entry) {
-          merges.add(new Merge(new Patch.Item<>(item.family(), entry), heads));
+          addMerge(new Merge(new Patch.Item<>(item.family(), entry), heads));
         }
       }
     }
@@ -166,7 +187,7 @@ final class PrunedSides {
     List<MarkedText> texts = new ArrayList<>();
     for (TextHead head : merge.heads) {
       if (head.covers(side.author()) && !followsMergeOf(head, side.author())) {
-        NodeSource version = replayHead(head);
+        NodeSource version = versions.replayHead(head);
         if (version == null) {
           return List.of();
         }
@@ -182,21 +203,6 @@ final class PrunedSides {
       }
     }
     return texts.stream().distinct().toList();
-  }
-
-  /** Returns null if the author of {@code head} may have seen an edit of format 1 that it omits. */
-  private @Nullable NodeSource replayHead(TextHead head) {
-    NodeReplay replay = new NodeReplay(current.sites, sourceIds, true);
-    for (TextSteps steps : edits) {
-      long firstId = current.sites.pack(new Id(steps.edit.site(), steps.edit.firstCounter()));
-      if (head.covers(firstId) || (steps.heads.isEmpty() && !steps.changesCharacters)) {
-        EditDecoder.inspect(steps.edit, current.sites, replay);
-        replay.finishEdit();
-      } else if (steps.heads.isEmpty()) {
-        return null;
-      }
-    }
-    return replay.getNodes();
   }
 
   private static boolean hasAllCharacters(NodeSource version, HiddenSide side) {

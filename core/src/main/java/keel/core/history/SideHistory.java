@@ -1,6 +1,7 @@
 package keel.core.history;
 
 import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -41,13 +42,17 @@ public final class SideHistory {
     LongSet sourceIds = ReplaySources.findSources(nodes, LongList.of(node.id));
     HistoryCheck check = new HistoryCheck(current, List.of(conflict.node()));
     List<TextSteps> edits = new ArrayList<>();
+    LongSet replayedIds = new LongOpenHashSet();
     reader.forEachEdit(
         check.listSourceNodes(),
         edit -> {
           if (current.version().contains(edit.getId())) {
             check.addEdit(edit);
-            edits.add(TextSteps.decodeEdit(edit, nodes.sites, sourceIds));
-            edits.getLast().sideEntries.forEach(this::indexSides);
+            TextSteps steps = TextSteps.decodeEdit(edit, nodes.sites, sourceIds, replayedIds);
+            if (steps.hasSteps()) {
+              edits.add(steps);
+              steps.sideEntries.forEach(this::indexSides);
+            }
           }
         });
     prunedSides =

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -48,6 +49,7 @@ final class StoredSteps {
   private final Set<Id> sideOpeningEdits = new HashSet<>();
   private final Map<Id, LongSet> namedNodesByEdit = new HashMap<>();
   private final Map<Id, LongSet> createdNodesByEdit = new HashMap<>();
+  private final IdentityHashMap<LongSet, List<Step>> stepsByComponent = new IdentityHashMap<>();
   private int stepCount;
 
   StoredSteps(ComparedState current, Collection<Id> nodes, EditReader edits, boolean hasGaps) {
@@ -66,10 +68,14 @@ final class StoredSteps {
   }
 
   /** Returns the steps of {@code component} in causal order. */
-  Collection<Step> listSteps(LongSet component) {
+  List<Step> listSteps(LongSet component) {
+    return stepsByComponent.computeIfAbsent(component, this::sortSteps);
+  }
+
+  private List<Step> sortSteps(LongSet component) {
     SortedMap<Integer, Step> steps = new TreeMap<>();
     component.forEach(id -> stepsByNode.get(id).forEach(step -> steps.put(step.sequence, step)));
-    return steps.values();
+    return List.copyOf(steps.values());
   }
 
   /**

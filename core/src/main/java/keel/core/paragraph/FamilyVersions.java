@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import keel.core.MergeRules;
+import keel.core.WorkScope;
 import keel.core.state.Boundaries;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
@@ -47,6 +48,9 @@ final class FamilyVersions {
 
   /** With fewer tombstones and merges, reading all costs less than {@link DisputedCharacters}. */
   private static final int MIN_FILTERED_COUNT = 8;
+
+  private static final int WORK_PER_PIECE = 200;
+  private static final int WORK_PER_TOMBSTONE = 10;
 
   final Node family;
   final List<Gap> gaps = new ArrayList<>();
@@ -230,6 +234,7 @@ final class FamilyVersions {
     }
     Map<Entry.Tombstone.Content, Hiding> hidings = new LinkedHashMap<>();
     for (Entry.TextMerge merge : merges) {
+      WorkScope.addMergeWork((long) WORK_PER_TOMBSTONE * merge.tombstones().size());
       BitSet viewers = null;
       for (Entry.Tombstone tombstone : merge.tombstones()) {
         if (mayMatter.test(tombstone)) {
@@ -373,6 +378,7 @@ final class FamilyVersions {
 
   /** Divides {@code whole} at the boundaries. */
   private void addPiece(Piece whole) {
+    WorkScope.addMergeWork(WORK_PER_PIECE);
     for (int start = 0; start < whole.run().length(); ) {
       Piece rest = whole.slice(start, whole.run().length());
       int index = boundaries.countBefore(rest.run().key(), sites);

@@ -17,6 +17,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import keel.core.MergeRules;
+import keel.core.WorkScope;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.EntryOrder;
@@ -250,6 +251,7 @@ final class TextHeads implements Heads {
   }
 
   private Change computeChange(Node family, long id) {
+    WorkScope.addMergeWork(heads.size());
     BitSet seenBy = new BitSet(heads.size());
     for (int head = 0; head < heads.size(); head++) {
       if (versions.get(head).get(family.id).test(id)) {

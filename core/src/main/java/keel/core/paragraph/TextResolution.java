@@ -40,10 +40,10 @@ public final class TextResolution {
       stored = Joins.listConnectedFamilies(nodes, family);
       stored.sort((first, second) -> nodes.sites.compareIds(first.id, second.id));
       stored.forEach(joins::addFamily);
-      TextHeads heads = new TextHeads(nodes, joins, stored);
-      overriddenJoins = heads.overriddenJoins;
-      resumedJoins = heads.resumedJoins;
-      patch = mergeHeads(nodes, stored, heads);
+      HeadMerge merge = HeadMerge.of(nodes, stored);
+      overriddenJoins = merge.overriddenJoins();
+      resumedJoins = merge.resumedJoins();
+      patch = merge.patch();
     } else {
       patch =
           family.hasDerivedText() || FormatOneHead.isNeeded(stored)
@@ -133,21 +133,8 @@ public final class TextResolution {
         && cached.entries == family.getEntries()) {
       return cached.patch;
     }
-    List<Node> stored = List.of(family);
-    Patch merged = mergeHeads(nodes, stored, new TextHeads(nodes, joins, stored));
+    Patch merged = HeadMerge.of(nodes, List.of(family)).patch();
     family.lastTextMerge = new CachedMerge(family.text, family.getEntries(), merged);
     return merged;
-  }
-
-  private Patch mergeHeads(NodeSource nodes, List<Node> stored, TextHeads heads) {
-    Patch patch =
-        heads.needsMerge() ? new TextLayout(nodes, joins, stored, heads).merge() : Patch.EMPTY;
-    if (heads.hasFormatOneHead && !patch.isEmpty()) {
-      // That head stands for several authors, so its text is no later version of one side.
-      patch
-          .removedEntries()
-          .removeIf(item -> item.content() instanceof Entry.TextSides sides && !sides.isClosed());
-    }
-    return patch;
   }
 }

@@ -56,8 +56,12 @@ final class LatestSplices implements StepSink {
     this.edit = edit;
   }
 
-  /** Adds to {@code inverses}, and returns the other nodes that {@code edits} name. */
-  static LongList findInverses(NodeSource current, Collection<Edit> edits, List<Inverse> inverses) {
+  /**
+   * Adds to {@code inverses}, and returns the other nodes that {@code edits} name. Both omit the
+   * nodes that pass {@code isSkipped}.
+   */
+  static LongList findInverses(
+      NodeSource current, Collection<Edit> edits, LongPredicate isSkipped, List<Inverse> inverses) {
     Long2ObjectMap<NodeSteps> stepsByNode = new Long2ObjectLinkedOpenHashMap<>();
     edits.forEach(
         edit -> EditDecoder.inspect(edit, current.sites, new LatestSplices(stepsByNode, edit)));
@@ -65,6 +69,9 @@ final class LatestSplices implements StepSink {
     Long2ObjectMaps.fastForEach(
         stepsByNode,
         node -> {
+          if (isSkipped.test(node.getLongKey())) {
+            return;
+          }
           List<Inverse> own =
               node.getValue().hasOtherSteps
                   ? null

@@ -14,6 +14,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import keel.core.Edit;
@@ -33,6 +34,7 @@ import keel.core.state.Node;
 import keel.core.state.NodeSource;
 import keel.core.state.PackedIds;
 import keel.core.state.SiteTable;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Plans the revert of anyone's edits, of any age, from the {@link LatestSplices} or else by a
@@ -67,9 +69,16 @@ public final class RevertPlanner {
 
   private final Set<Id> remainingEdits;
 
-  /** The state {@code current}, which has {@code version}, must hold {@code edits}. */
+  /**
+   * The state {@code current}, which has {@code version}, must hold {@code edits}. If {@code root}
+   * is given, the caller must pass it to {@link #retainSubtree}.
+   */
   public RevertPlanner(
-      NodeSource current, Version version, EditSubjects subjects, Collection<Edit> edits) {
+      NodeSource current,
+      Version version,
+      EditSubjects subjects,
+      Collection<Edit> edits,
+      @Nullable Id root) {
     this.current = current;
     sites = current.sites;
     this.version = version;
@@ -81,8 +90,11 @@ public final class RevertPlanner {
       }
       firstCounters.put(edit.getId(), edit.firstCounter());
     }
+    LongPredicate isSkipped =
+        root == null ? _ -> false : new UnrelatedTexts(current, edits, sites.pack(root))::contains;
     replayedIds =
-        new LongLinkedOpenHashSet(LatestSplices.findInverses(current, edits, latestSplices));
+        new LongLinkedOpenHashSet(
+            LatestSplices.findInverses(current, edits, isSkipped, latestSplices));
     remainingEdits =
         edits.stream()
             .filter(

@@ -43,19 +43,19 @@ public record EntryOrder(SiteTable sites) implements Comparator<Entry> {
     if (entries.length <= MAX_SCANNED_COUNT) {
       return node.findEntry(id);
     }
-    int start = node.getStart(EntryKind.TEXT_HEAD);
-    for (int index = 0; index < start; index++) {
-      if (Entry.getId(entries[index]) == id) {
-        return index;
-      }
-    }
+    int unorderedCount = node.getStart(EntryKind.TEXT_HEAD);
     Entry sample = new Entry.Dismissal(id, 0);
-    for (int end; start < entries.length; start = end) {
+    for (int start = unorderedCount, end; start < entries.length; start = end) {
       end = node.getEnd(entries[start].kind());
       int index =
           Arrays.binarySearch(
               entries, start, end, sample, (a, b) -> sites.compareIds(a.id(), b.id()));
       if (index >= 0) {
+        return index;
+      }
+    }
+    for (int index = 0; index < unorderedCount; index++) {
+      if (Entry.getId(entries[index]) == id) {
         return index;
       }
     }

@@ -19,6 +19,7 @@ public abstract class NodeSource {
   static final long CHANGING = -1;
 
   private static final int MAX_DERIVED_TEXT_COUNT = 16;
+  private static final int MAX_DERIVED_TARGET_COUNT = 1 << 15;
 
   public final SiteTable sites;
 
@@ -26,10 +27,14 @@ public abstract class NodeSource {
       new Long2ObjectLinkedOpenHashMap<>(1);
   private final Long2ObjectLinkedOpenHashMap<List<Node>> derivedMembers =
       new Long2ObjectLinkedOpenHashMap<>(1);
+  private Long2ObjectLinkedOpenHashMap<List<Node>> joinedNodes =
+      new Long2ObjectLinkedOpenHashMap<>(0);
   private Long2LongMap textHosts = new Long2LongOpenHashMap(0);
   private long derivedVersion;
   private MergeRules rules = MergeRules.CURRENT;
   private @Nullable ReleasedContent releasedContent;
+  private @Nullable SharedMerges sharedMerges;
+  private @Nullable NodeSource origin;
 
   private final NodeOutline scratchOutline = new NodeOutline();
 
@@ -42,6 +47,8 @@ public abstract class NodeSource {
     this(source.sites);
     rules = source.rules;
     releasedContent = source.releasedContent;
+    sharedMerges = source.sharedMerges;
+    origin = source;
   }
 
   public final MergeRules getRules() {
@@ -60,6 +67,20 @@ public abstract class NodeSource {
 
   public final void setReleasedContent(@Nullable ReleasedContent content) {
     releasedContent = content;
+  }
+
+  /** Returns null unless this is a state of a document, or of a snapshot of one. */
+  public final @Nullable SharedMerges getSharedMerges() {
+    return sharedMerges;
+  }
+
+  public final void setSharedMerges(SharedMerges merges) {
+    sharedMerges = merges;
+  }
+
+  /** Returns false if a rollback may give an id of this state to other content. */
+  public boolean isCommitted() {
+    return origin != null && origin.isCommitted();
   }
 
   /** Returns the node with {@code id}, or null. May throw {@link ArchiveUnavailableException}. */
@@ -114,6 +135,22 @@ public abstract class NodeSource {
     return members;
   }
 
+  /** As {@link #deriveText}, for the nodes that are joined directly to {@code target}. */
+  public final List<Node> deriveJoinedNodes(long target, Supplier<List<Node>> derivation) {
+    boolean isStable = discardOutdatedCaches();
+    List<Node> joined = joinedNodes.get(target);
+    if (joined == null) {
+      joined = derivation.get();
+      if (isStable) {
+        joinedNodes.put(target, joined);
+      }
+      if (joinedNodes.size() > MAX_DERIVED_TARGET_COUNT) {
+        joinedNodes.removeFirst();
+      }
+    }
+    return joined;
+  }
+
   /** Returns a cache of the node that shows each joined node's text, valid for this state. */
   public final Long2LongMap getTextHosts() {
     return discardOutdatedCaches() ? textHosts : new Long2LongOpenHashMap(0);
@@ -125,12 +162,22 @@ public abstract class NodeSource {
     if (version != derivedVersion) {
       derivedTexts.clear();
       derivedMembers.clear();
+      if (!joinedNodes.isEmpty()) {
+        joinedNodes = new Long2ObjectLinkedOpenHashMap<>(0);
+      }
       if (!textHosts.isEmpty()) {
         textHosts = new Long2LongOpenHashMap(0);
       }
       derivedVersion = version;
     }
     return version != CHANGING;
+  }
+
+  /** Says that {@code member} is one of many nodes of a text, which are read for each other. */
+  public void retainMember(Node member) {
+    if (origin != null) {
+      origin.retainMember(member);
+    }
   }
 
   /** Returns the node that an entry or a child list names. */

@@ -4,7 +4,9 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -153,7 +155,7 @@ public final class NodeTable extends NodeSource {
 
   /** Returns the current state as a source that leaves only large nodes on the heap. */
   public NodeSource createUncachedSource() {
-    return new NodeSource(sites) {
+    return new NodeSource(this) {
       @Override
       public @Nullable Node findNode(long id) {
         return findUncachedNode(id);
@@ -173,7 +175,7 @@ public final class NodeTable extends NodeSource {
 
   /** Returns the state at the start of the open transaction. */
   public NodeSource createSourceBeforeTransaction() {
-    return new NodeSource(sites) {
+    return new NodeSource(this) {
       @Override
       public @Nullable Node findNode(long id) {
         Node node = NodeTable.this.findNode(id);
@@ -229,6 +231,13 @@ public final class NodeTable extends NodeSource {
   /** Returns the number of nodes whose latest change the backing lacks. */
   public int getUnsavedCount() {
     return unsavedCount;
+  }
+
+  /** Returns whether a node whose latest change the backing lacks passes {@code test}. */
+  public boolean hasUnsavedNode(Predicate<Node> test) {
+    return unsavedCount > 0
+        && Stream.concat(probationQueue.stream(), protectedQueue.stream())
+            .anyMatch(node -> node.isUnsaved && test.test(node));
   }
 
   /** Passes every committed change to the backing. */

@@ -6,12 +6,15 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
+import keel.core.WorkScope;
 
 /**
  * The cells of a hunk by head. Each of many concurrent authors has few of them, so reading one
  * version through this index costs its own length, and not that of all versions.
  */
 final class BranchCells {
+  private static final int WORK_PER_CELL = 10;
+
   private final List<Cell> hunk;
   private final IntList sharedIndexes = new IntArrayList();
   private final Int2ObjectMap<IntList> indexesByHead = new Int2ObjectOpenHashMap<>(2);
@@ -33,6 +36,7 @@ final class BranchCells {
   /** Returns, in their order, the cells that {@code branch} has and all stored breaks. */
   List<Cell> listCells(Branch branch) {
     IntList own = indexesByHead.getOrDefault(branch.head(), IntList.of());
+    WorkScope.addMergeWork((long) WORK_PER_CELL * (own.size() + sharedIndexes.size()));
     List<Cell> cells = new ArrayList<>(own.size() + sharedIndexes.size());
     for (int first = 0, second = 0; first < own.size() || second < sharedIndexes.size(); ) {
       boolean isOwnNext =

@@ -3,6 +3,7 @@ package keel.core.text;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import keel.core.WorkScope;
 import keel.core.state.Entry.Markup;
 import keel.core.state.Node;
 import keel.core.state.SiteTable;
@@ -10,6 +11,8 @@ import keel.core.state.SiteTable;
 /** A mark on a part of a number, with its {@code changes}, of which some head lacks one. */
 public record DisputedMark(
     Node family, Markup markup, List<MarkChange> changes, Heads heads, SiteTable sites) {
+  private static final int WORK_PER_MARK = 20;
+
   public static List<DisputedMark> listAll(Node family, Heads heads, SiteTable sites) {
     List<MarkChange> all = MarkChange.listAll(family);
     List<MarkChange> disputed =
@@ -54,6 +57,7 @@ public record DisputedMark(
     }
     marks.removeIf(isRelevant.negate());
     for (DisputedMark mark : steps.reversed()) {
+      WorkScope.addMergeWork((long) WORK_PER_MARK * (1 + marks.size()));
       if (mark.isIn(branch)) {
         mark.setPresent(marks, true);
       } else {

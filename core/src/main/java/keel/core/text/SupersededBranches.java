@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import keel.core.Hashes;
+import keel.core.WorkScope;
 import keel.core.state.PackedIds;
 
 /** Removes the versions of a hunk that add nothing to another version. */
@@ -106,6 +107,7 @@ final class SupersededBranches {
     for (int index = remaining.length() - 1;
         index >= 0;
         index = remaining.previousSetBit(index - 1)) {
+      WorkScope.addMergeWork(required.size() + branches.size());
       others.clear();
       others.or(remaining);
       others.clear(index);

@@ -18,6 +18,8 @@ import keel.core.state.PackedIds;
  * linear time. Valid until the family changes.
  */
 public final class JoinIndex {
+  private static final int MAX_UNCACHED_MEMBER_COUNT = 8;
+
   private final long familyId;
   private final Boundaries boundaries;
 
@@ -43,6 +45,11 @@ public final class JoinIndex {
         joinsByTarget.computeIfAbsent(getTarget(join), _ -> new ArrayList<>(1)).add(join);
       }
     }
+  }
+
+  /** Returns whether so many nodes were joined that they are worth caching. */
+  boolean isLarge() {
+    return joinsByMember.size() > MAX_UNCACHED_MEMBER_COUNT;
   }
 
   public List<Entry.Join> listJoinsOf(long member) {

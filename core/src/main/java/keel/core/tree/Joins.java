@@ -253,9 +253,18 @@ public final class Joins {
 
   /** Returns the nodes that are joined directly to {@code target}, in their former order. */
   public List<Node> listJoinedTo(long family, long target) {
+    return getIndex(family).isLarge()
+        ? nodes.deriveJoinedNodes(target, () -> findJoinedTo(family, target))
+        : findJoinedTo(family, target);
+  }
+
+  private List<Node> findJoinedTo(long family, long target) {
     List<Node> joined = new ArrayList<>(1);
     for (List<Entry.Join> joins : getIndex(family).groupJoinsTo(target)) {
       Node member = nodes.getNode(joins.getFirst().member());
+      if (getIndex(family).isLarge()) {
+        nodes.retainMember(member);
+      }
       Entry.Join effective = findJoin(member);
       if (effective != null && joins.stream().anyMatch(join -> hasSameTarget(effective, join))) {
         joined.add(member);

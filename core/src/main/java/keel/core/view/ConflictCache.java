@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.Function;
+import keel.core.WorkScope;
 import keel.core.state.Node;
 import keel.core.state.NodeTable;
 import org.jspecify.annotations.Nullable;
@@ -81,6 +82,12 @@ public final class ConflictCache {
    * Runs {@code query} on the index of {@code view}, whose state was marked as {@code position}.
    */
   synchronized <T> T runQuery(StateView view, long position, Function<ConflictIndex, T> query) {
+    WorkScope.checkCancellation();
+    // A cancelled update would discard the index, which the next query needs.
+    return query.apply(WorkScope.callUnlimited(() -> updateIndex(view, position)));
+  }
+
+  private ConflictIndex updateIndex(StateView view, long position) {
     ChangeLog current = Objects.requireNonNull(log);
     current.retainFrom(Math.min(indexPosition, position));
     long[] changes = current.listChanges(indexPosition, position);
@@ -94,6 +101,6 @@ public final class ConflictCache {
     index = updated;
     indexPosition = position;
     current.retainFrom(position);
-    return query.apply(updated);
+    return updated;
   }
 }

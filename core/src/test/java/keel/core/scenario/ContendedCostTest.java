@@ -2,9 +2,16 @@ package keel.core.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
+import keel.core.Id;
 import keel.core.document.DocumentSnapshot;
+import keel.core.history.ChangeHistory;
+import keel.core.history.ChangeReader;
+import keel.core.history.ReadMark;
 import keel.core.scenario.ContendedHistory.Shape;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -17,6 +24,9 @@ class ContendedCostTest {
   /** The rest is linear, but a merge tests for each head and change whether it has seen that. */
   private static final int HEAD_RATIO = 11;
 
+  /** Each joined node shows the text of those that are joined to it, so a chain is quadratic. */
+  private static final int MEMBER_RATIO = 12;
+
   @SuppressWarnings("ImmutableEnumChecker") // The functions have no state.
   enum Read implements IntFunction<Runnable> {
     TEXT_OF_MANY_HEADS(16, HEAD_RATIO, size -> editOffline(Shape.TOKENS, size, 20), Read::readText),
@@ -25,7 +35,20 @@ class ContendedCostTest {
     LINES_OF_MANY_HEADS(
         16, HEAD_RATIO, size -> editOffline(Shape.LOG_LINES, size, 4), Read::readText),
     LINES_OF_LONG_BRANCHES(
-        30, LINEAR_RATIO, size -> editOffline(Shape.LOG_LINES, 4, size), Read::readText);
+        30, LINEAR_RATIO, size -> editOffline(Shape.LOG_LINES, 4, size), Read::readText),
+    MEMORY_AREA_AFTER_JOINS(
+        40,
+        MEMBER_RATIO,
+        Read::splitAndJoin,
+        (_, snapshot) -> snapshot.listMemoryRoots().forEach(snapshot::getNode)),
+    CONFLICTS_AFTER_JOINS(
+        40, MEMBER_RATIO, Read::splitAndJoin, (_, snapshot) -> snapshot.listConflicts()),
+    UNREAD_CHANGES_AFTER_JOINS(40, LINEAR_RATIO, Read::splitAndJoin, Read::readUnreadChanges),
+    SIDES_OF_A_LONG_HISTORY(
+        8,
+        LINEAR_RATIO,
+        Read::editMarkedText,
+        (hub, snapshot) -> snapshot.listConflicts().forEach(hub::readSides));
 
     final int size;
     final int maxRatio;
@@ -53,6 +76,28 @@ class ContendedCostTest {
 
     private static ContendedHistory editOffline(Shape shape, int authorCount, int actionCount) {
       return new ContendedHistory(shape, authorCount, 1).addConcurrentRounds(1, actionCount);
+    }
+
+    private static ContendedHistory splitAndJoin(int actionCount) {
+      return new ContendedHistory(Shape.SPLITS_AND_JOINS, 2, 1)
+          .addSequentialRounds(4, actionCount / 2);
+    }
+
+    private static void readUnreadChanges(Peer hub, DocumentSnapshot snapshot) {
+      List<Id> nodes = snapshot.getAllChildren(hub.getId("S"));
+      ChangeHistory history =
+          snapshot.readChangeHistory(nodes, (_, consumer) -> hub.log.forEach(consumer), false);
+      Peer reader = new Peer(Map.of(), 99);
+      reader.receiveEdits(hub.log.subList(0, 1));
+      ReadMark mark = reader.document.createSnapshot().createReadMark();
+      nodes.forEach(
+          node -> history.listUnreadChanges(node, mark, new ChangeReader("reader", Set.of())));
+    }
+
+    private static ContendedHistory editMarkedText(int roundCount) {
+      ContendedHistory history = new ContendedHistory(Shape.TOKENS, 4, 1);
+      history.hub.addMark("p", "drain", "bold");
+      return history.addConcurrentRounds(roundCount, 6);
     }
 
     private static void readText(Peer hub, DocumentSnapshot snapshot) {

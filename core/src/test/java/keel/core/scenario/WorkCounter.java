@@ -23,7 +23,6 @@ public final class WorkCounter extends ClassLoader {
   /** The calls of methods of {@code core}, and the allocated bytes, which cover the JDK's work. */
   record Work(long callCount, long allocatedBytes) {}
 
-  private static final ThreadLocal<long[]> CALL_COUNT = ThreadLocal.withInitial(() -> new long[1]);
   private static final WorkCounter LOADER = new WorkCounter();
 
   private static final CodeTransform COUNTING =
@@ -40,12 +39,15 @@ public final class WorkCounter extends ClassLoader {
         }
       };
 
+  /** Only the thread in {@link #measureWork} runs the counting classes. */
+  private static long callCount;
+
   private WorkCounter() {
     super(WorkCounter.class.getClassLoader());
   }
 
   public static void countCall() {
-    CALL_COUNT.get()[0]++;
+    callCount++;
   }
 
   /**
@@ -53,17 +55,16 @@ public final class WorkCounter extends ClassLoader {
    * its set-up.
    */
   @SuppressWarnings("unchecked")
-  static <E extends Enum<E> & IntFunction<Runnable>> Work measureWork(E scenario, int size)
-      throws ClassNotFoundException {
+  static synchronized <E extends Enum<E> & IntFunction<Runnable>> Work measureWork(
+      E scenario, int size) throws ClassNotFoundException {
     Object[] constants =
         LOADER.loadClass(scenario.getDeclaringClass().getName()).getEnumConstants();
     Runnable action = ((IntFunction<Runnable>) constants[scenario.ordinal()]).apply(size);
     ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-    long startCount = CALL_COUNT.get()[0];
+    long startCount = callCount;
     long startBytes = threads.getCurrentThreadAllocatedBytes();
     action.run();
-    return new Work(
-        CALL_COUNT.get()[0] - startCount, threads.getCurrentThreadAllocatedBytes() - startBytes);
+    return new Work(callCount - startCount, threads.getCurrentThreadAllocatedBytes() - startBytes);
   }
 
   @Override

@@ -23,13 +23,20 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.StringJoiner;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import keel.core.Id;
+import keel.core.MergeLimitException;
+import keel.core.WorkScope;
+import keel.core.document.Document;
 import keel.formats.json.Json;
 import keel.formats.json.JsonReader;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +49,12 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
 public final class Exchange {
   private record Recovery(String code, Runnable action) {}
+
+  /** A step of a {@code GET} request. It ends soon after its client has left. */
+  public interface ReadStep extends Runnable {}
+
+  /** A text that has changed during this many merges on a worker is merged on the event loop. */
+  private static final int MAX_OFFLOADED_MERGE_COUNT = 3;
 
   private final HttpConnection connection;
   private final Channel channel;
@@ -56,6 +69,8 @@ public final class Exchange {
   private boolean isKeepAlive;
   private boolean isStreaming;
   private boolean isFinished;
+  private volatile boolean isAbandoned;
+  private @Nullable MergeOffloader offloader;
   private @Nullable Recovery recovery;
   private @Nullable Runnable heldReply;
   private @Nullable Runnable closeListener;
@@ -133,22 +148,79 @@ public final class Exchange {
     replyHeaders.set(name, value);
   }
 
-  /** Runs {@code step} on this thread and turns its exception into the reply. */
+  /**
+   * Runs {@code step} on this thread and turns its exception into the reply. The step of a {@code
+   * GET} request is {@linkplain #runRepeatableStep repeatable}, and on a worker cancellable.
+   */
   public void runStep(Handler step) {
+    if (!isRead()) {
+      WorkScope.callUnlimited(() -> callStep(step));
+    } else if (channel.eventLoop().inEventLoop()) {
+      runRepeatableStep(step);
+    } else if (!isAbandoned) {
+      WorkScope.callCancellable(() -> isAbandoned, () -> callStep(step));
+    }
+  }
+
+  /**
+   * As {@link #runStep}, on the event loop. If {@code step} meets a costly text merge before it has
+   * made an edit, a worker does that merge, and the step starts again. Other requests go on.
+   */
+  public void runRepeatableStep(Handler step) {
+    runWithMergeLimit(step, new ArrayList<>(0));
+  }
+
+  private void runWithMergeLimit(Handler step, List<Id> offloadedNodes) {
+    MergeOffloader merges = offloader;
+    MergeLimitException exceeded =
+        WorkScope.callWithMergeLimit(
+            merges == null ? Long.MAX_VALUE : Document.MERGE_WORK_LIMIT, () -> callStep(step));
+    if (exceeded == null) {
+      return;
+    }
+    Id node = exceeded.getNode();
+    if (merges == null
+        || node == null
+        || Collections.frequency(offloadedNodes, node) == MAX_OFFLOADED_MERGE_COUNT) {
+      WorkScope.callUnlimited(() -> callStep(step));
+      return;
+    }
+    offloadedNodes.add(node);
+    // After a failed merge, the step meets the failure itself.
+    Runnable retry =
+        () -> {
+          if (!isAbandoned || !isRead()) {
+            runWithMergeLimit(step, offloadedNodes);
+          }
+        };
+    callStep(_ -> merges.mergeText(node).whenCompleteAsync((_, _) -> retry.run(), getEventLoop()));
+  }
+
+  /** Returns the only exception that is no reply. */
+  private @Nullable MergeLimitException callStep(Handler step) {
     try {
       step.handleRequest(this);
+    } catch (MergeLimitException e) {
+      return e;
     } catch (IOException | RuntimeException | OutOfMemoryError | StackOverflowError e) {
-      sendError(e);
+      if (!(isAbandoned && e instanceof CancellationException)) {
+        sendError(e);
+      }
     }
+    return null;
   }
 
   /** Runs {@code step} on {@code executor} and turns its exception into the reply. */
   public void runStepOn(Executor executor, Handler step) {
     try {
-      executor.execute(() -> runStep(step));
+      executor.execute(isRead() ? (ReadStep) () -> runStep(step) : () -> runStep(step));
     } catch (RejectedExecutionException e) {
       sendError(e);
     }
+  }
+
+  private boolean isRead() {
+    return getMethod().equals(HttpMethod.GET);
   }
 
   /** Replies with the object that {@code encoder} makes of the result, or with the failure. */
@@ -281,6 +353,10 @@ public final class Exchange {
     pathParameter = value;
   }
 
+  void setMergeOffloader(@Nullable MergeOffloader value) {
+    offloader = value;
+  }
+
   void appendBody(ByteBuf bytes) {
     body.writeBytes(bytes);
   }
@@ -297,6 +373,7 @@ public final class Exchange {
 
   void notifyClosed() {
     isFinished = true;
+    isAbandoned = true;
     if (closeListener != null) {
       closeListener.run();
     }

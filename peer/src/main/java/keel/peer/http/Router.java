@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
 import keel.formats.json.JsonReader;
+import org.jspecify.annotations.Nullable;
 
 /** Maps a method and a path to a handler. Filled before the server starts, then only read. */
 public final class Router {
@@ -33,6 +34,7 @@ public final class Router {
   }
 
   private final List<Route> routes = new ArrayList<>();
+  private @Nullable MergeOffloader offloader;
 
   /**
    * Adds a route under {@link #API_PREFIX}. One segment of {@code pattern} may be {@code {id}},
@@ -56,6 +58,11 @@ public final class Router {
                 handler));
   }
 
+  /** Without one, every step merges its texts itself. */
+  public void setMergeOffloader(MergeOffloader mergeOffloader) {
+    offloader = mergeOffloader;
+  }
+
   /** Returns each route as its method, a space and its path pattern. */
   public List<String> listRoutes() {
     List<String> result = new ArrayList<>();
@@ -77,6 +84,7 @@ public final class Router {
       if (route.method.equals(exchange.getMethod()) && route.matchesPath(path)) {
         exchange.setPathParameter(
             path.substring(route.prefix.length(), path.length() - route.suffix.length()));
+        exchange.setMergeOffloader(offloader);
         return route.handler;
       }
     }

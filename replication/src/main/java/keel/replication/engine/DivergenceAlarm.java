@@ -1,5 +1,8 @@
 package keel.replication.engine;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import keel.core.ByteReader;
 import keel.core.ByteWriter;
 import keel.replication.Replica;
@@ -20,7 +23,16 @@ final class DivergenceAlarm {
   /** The idle time grows with the manual, which bounds the share of time spent on hashing it. */
   private static final int NODES_PER_IDLE_MILLISECOND = 2;
 
+  /**
+   * The pause after a hash, in multiples of its duration. It bounds that share for costly texts.
+   */
+  private static final int PAUSE_FACTOR = 10;
+
   private final Context context;
+
+  /** The version of a lagging peer also stands still, but its workers are needed for the merge. */
+  private final BooleanSupplier isCatchingUp;
+
   private final long[] digests = new long[HISTORY_LENGTH];
   private final long[] treeHashes = new long[HISTORY_LENGTH];
   private int latestIndex;
@@ -30,9 +42,14 @@ final class DivergenceAlarm {
   private boolean hasRequestedShownHash;
   private long shownHash = NO_HASH;
 
+  /** Cancels the running hash; null if none runs. */
+  private @Nullable AtomicBoolean cancellation;
+
+  private long nextHashMillis;
   private @Nullable String message;
 
-  DivergenceAlarm(Context context) {
+  DivergenceAlarm(Context context, BooleanSupplier isCatchingUp) {
+    this.isCatchingUp = isCatchingUp;
     this.context = context;
   }
 
@@ -92,10 +109,17 @@ final class DivergenceAlarm {
       versionStartMillis = context.getMillis();
       hasRequestedShownHash = false;
       shownHash = NO_HASH;
+      if (cancellation != null) {
+        cancellation.set(true);
+      }
     }
     treeHashes[latestIndex] = replica.getTreeHash();
     long idleMillis = MIN_IDLE_MILLIS + replica.getNodeCount() / NODES_PER_IDLE_MILLISECOND;
-    if (!hasRequestedShownHash && context.getMillis() - versionStartMillis >= idleMillis) {
+    if (!hasRequestedShownHash
+        && cancellation == null
+        && context.getMillis() >= nextHashMillis
+        && context.getMillis() - versionStartMillis >= idleMillis
+        && !isCatchingUp.getAsBoolean()) {
       requestShownHash(digest);
     }
     return true;
@@ -103,10 +127,25 @@ final class DivergenceAlarm {
 
   private void requestShownHash(long digest) {
     hasRequestedShownHash = true;
+    AtomicBoolean isCancelled = new AtomicBoolean();
+    long startMillis = context.getMillis();
+    CompletableFuture<Long> result = context.replica.hashShownContent(isCancelled::get);
+    cancellation = isCancelled;
     context.awaitResult(
-        context.replica.hashShownContent(),
-        hash -> shownHash = digest == digests[latestIndex] ? hash : shownHash,
-        // Storage reports a damaged table itself.
-        failure -> context.trace("cannot hash the shown content:", failure));
+        result,
+        hash -> {
+          endHash(startMillis);
+          shownHash = digest == digests[latestIndex] ? hash : shownHash;
+        },
+        failure -> {
+          endHash(startMillis);
+          // Storage reports a damaged table itself.
+          context.trace("cannot hash the shown content:", failure);
+        });
+  }
+
+  private void endHash(long startMillis) {
+    cancellation = null;
+    nextHashMillis = context.getMillis() + PAUSE_FACTOR * (context.getMillis() - startMillis);
   }
 }

@@ -76,14 +76,15 @@ final class Heartbeats {
       SpanningTree tree,
       Streams streams,
       HistoryDownload history,
-      UnsentEdits unsentEdits) {
+      UnsentEdits unsentEdits,
+      DivergenceAlarm alarm) {
     this.context = context;
     this.overlay = overlay;
     this.tree = tree;
     this.streams = streams;
     this.history = history;
     this.unsentEdits = unsentEdits;
-    this.alarm = new DivergenceAlarm(context);
+    this.alarm = alarm;
   }
 
   @Nullable String getDivergence() {

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import keel.core.Difference;
 import keel.core.Edit;
@@ -538,6 +539,29 @@ class DeliveryTest {
     cluster.network.runFor(20_000);
     assertThat(cluster.peers)
         .allMatch(peer -> peer.replica.shownHashCount == 1 && peer.divergences.isEmpty());
+  }
+
+  @Test
+  void slowHashOfShownContentIsCancelledAndNotRepeatedAtOnce() {
+    SimulatedCluster cluster = new SimulatedCluster(8, 3);
+    cluster.runLoad(1000, 10);
+    FakeReplica replica = cluster.peers.getFirst().replica;
+    replica.shownHashCount = 0;
+    replica.heldShownHash = new CompletableFuture<>();
+    cluster.network.runFor(6000);
+    assertThat(replica.isShownHashCancelled.getAsBoolean()).isFalse();
+    for (int pause = 0; pause < 3; pause++) {
+      cluster.runLoad(1000, 10);
+      cluster.network.runFor(6000);
+    }
+    assertThat(replica.shownHashCount).isEqualTo(1);
+    assertThat(replica.isShownHashCancelled.getAsBoolean()).isTrue();
+
+    replica.heldShownHash.cancel(false);
+    cluster.network.runFor(100_000);
+    assertThat(replica.shownHashCount).isEqualTo(1);
+    cluster.network.runFor(200_000);
+    assertThat(replica.shownHashCount).isEqualTo(2);
   }
 
   @Test

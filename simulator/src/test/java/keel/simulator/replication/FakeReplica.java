@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import keel.core.ByteWriter;
 import keel.core.Difference;
 import keel.core.Difference.Composition;
@@ -44,6 +45,11 @@ import keel.replication.wire.EditCodec;
 final class FakeReplica implements Replica {
   long shownHashError;
   int shownHashCount;
+  BooleanSupplier isShownHashCancelled;
+
+  /** If set, the result of each hash of the shown content. */
+  CompletableFuture<Long> heldShownHash;
+
   private static final int CHUNK_BYTES = 2000;
   private static final int MEMORY_AREA_CHUNK_COUNT = 40;
   private static final int COMPOSITION_BYTES = 256 << 10;
@@ -193,9 +199,12 @@ final class FakeReplica implements Replica {
   }
 
   @Override
-  public CompletableFuture<Long> hashShownContent() {
+  public CompletableFuture<Long> hashShownContent(BooleanSupplier isCancelled) {
     shownHashCount++;
-    return CompletableFuture.completedFuture(getVersionDigest() + shownHashError);
+    isShownHashCancelled = isCancelled;
+    return heldShownHash != null
+        ? heldShownHash
+        : CompletableFuture.completedFuture(getVersionDigest() + shownHashError);
   }
 
   @Override

@@ -68,9 +68,10 @@ public final class BurstEdits {
             .distinct()
             .limit(MAX_NODE_COUNT)
             .toList();
+    List<Operation> submitted = omitCurrentRevision(document, operations);
     bursts.beginEdit(checkBurstId(id), listTextIds(document, nodes), isWordUnfinished);
     return saver
-        .apply(omitCurrentRevision(document, operations))
+        .apply(submitted)
         .whenComplete(
             (receipt, error) -> {
               List<Id> created = error == null ? receipt.created() : List.of();

@@ -3,9 +3,11 @@ package keel.peer.api.edit;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import keel.core.Edit;
 import keel.core.Id;
+import keel.core.MergeLimitException;
 import keel.core.Operation;
 import keel.core.document.DocumentSnapshot;
 import keel.formats.jsonl.NodeJson;
@@ -117,6 +119,11 @@ public final class EditSubmissionResource implements Handler {
 
   private void submitEdit(
       Exchange exchange, EditRequest request, @Nullable String key, boolean listsSkipped) {
+    exchange.runRepeatableStep(_ -> applyEdit(exchange, request, key, listsSkipped));
+  }
+
+  private void applyEdit(
+      Exchange exchange, EditRequest request, @Nullable String key, boolean listsSkipped) {
     String author = context.authorizer().authorizeEdit(exchange, Role.AUTHOR, request.author());
     long previousCount = appliedEditCount;
     CompletableFuture<EditReceipt> saved =
@@ -125,6 +132,10 @@ public final class EditSubmissionResource implements Handler {
             exchange,
             request.operations(),
             operations -> saveEdit(new EditRequest(author, operations), key));
+    MergeLimitException exceeded = findMergeLimit(saved);
+    if (exceeded != null) {
+      throw exceeded;
+    }
     exchange.sendJsonWhenDone(
         saved,
         receipt ->
@@ -146,14 +157,25 @@ public final class EditSubmissionResource implements Handler {
 
   CompletableFuture<EditReceipt> saveEdit(EditRequest request, @Nullable String key) {
     long startNanos = System.nanoTime();
-    return context
-        .replica()
-        .submitEdit(
-            request.author(),
-            MovedScopes.bindMovedNodes(context.replica().getDocument(), request.operations()),
-            key)
-        .whenComplete(
-            (_, error) ->
-                context.editMetrics().recordSave(System.nanoTime() - startNanos, error == null));
+    CompletableFuture<EditReceipt> saved =
+        context
+            .replica()
+            .submitEdit(
+                request.author(),
+                MovedScopes.bindMovedNodes(context.replica().getDocument(), request.operations()),
+                key);
+    if (findMergeLimit(saved) != null) {
+      return saved; // The request starts again.
+    }
+    return saved.whenComplete(
+        (_, error) ->
+            context.editMetrics().recordSave(System.nanoTime() - startNanos, error == null));
+  }
+
+  private static @Nullable MergeLimitException findMergeLimit(CompletableFuture<?> saved) {
+    return saved.state() == Future.State.FAILED
+            && saved.exceptionNow() instanceof MergeLimitException e
+        ? e
+        : null;
   }
 }

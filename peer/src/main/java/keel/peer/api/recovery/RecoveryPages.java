@@ -2,7 +2,7 @@ package keel.peer.api.recovery;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +13,7 @@ import keel.core.Edit;
 import keel.core.Id;
 import keel.core.Mark;
 import keel.core.NodeView;
+import keel.core.WorkScope;
 import keel.core.document.DocumentSnapshot;
 import keel.core.history.DeletedSubtree;
 import keel.core.history.DeletedSubtree.SortKey;
@@ -39,6 +40,14 @@ import org.jspecify.annotations.Nullable;
 public record RecoveryPages(DocumentSnapshot snapshot, StoredEdits edits, People people) {
   public static final int MAX_PAGE_SIZE = Paging.MAX_PAGE_SIZE;
   private static final int EXCERPT_LENGTH = 200;
+
+  private static final int FIRST_EDIT_COUNT = 24;
+
+  /** About 2 s, in the units of {@link WorkScope#addMergeWork}. */
+  private static final long MAX_PAGE_MERGE_WORK = 100_000_000;
+
+  /** {@code items} are oldest first. */
+  private record HistoryPage(NodeHistory history, List<HistoryItem> items, boolean hasMore) {}
 
   /** {@code otherNode} is null for a version of the requested node. */
   private record HistoryItem(NodeVersion version, @Nullable Id otherNode) {
@@ -72,46 +81,75 @@ public record RecoveryPages(DocumentSnapshot snapshot, StoredEdits edits, People
   /** Writes the fields of a page of versions; a cursor names the last item sent. */
   public void writeHistoryPage(JsonGenerator json, String node, String cursor, int limit)
       throws IOException {
-    NodeHistory history = snapshot.startHistory(RequestIds.parseNodeId(node, snapshot.getRootId()));
-    ArrayDeque<HistoryItem> versions = new ArrayDeque<>();
-    boolean[] hasEnded = {false};
-    Consumer<HistoryItem> collector =
-        item -> {
-          hasEnded[0] |= item.formatCursor().equals(cursor);
-          if (!hasEnded[0]) {
-            versions.addFirst(item);
-            if (versions.size() > limit + 1) {
-              versions.removeLast();
-            }
-          }
-        };
+    Id id = RequestIds.parseNodeId(node, snapshot.getRootId());
+    List<Edit> stored = new ArrayList<>();
+    NodeHistory history = snapshot.startHistory(id);
     new StoredHistory(snapshot, edits)
-        .forEachEditOfNode(
-            history.getNodeId(),
-            history.listSourceNodes(),
-            edit -> {
-              NodeVersion own = history.applyEdit(edit);
-              if (own != null) {
-                collector.accept(new HistoryItem(own, null));
-              }
-              history
-                  .getOtherVersions()
-                  .forEach((other, version) -> collector.accept(new HistoryItem(version, other)));
-            });
-    if (!cursor.isEmpty() && !hasEnded[0]) {
-      throw createBadCursor(cursor);
+        .forEachEditOfNode(history.getNodeId(), history.listSourceNodes(), stored::add);
+    if (!cursor.isEmpty()) {
+      String cursorEdit = cursor.split("\\.", 2)[0];
+      while (!stored.isEmpty() && !stored.getLast().getId().toString().equals(cursorEdit)) {
+        stored.removeLast();
+      }
     }
-    json.writeBooleanField("complete", history.hasVersion());
-    boolean hasMore = versions.size() > limit;
-    if (hasMore) {
-      versions.removeLast();
-    }
+    HistoryPage page = readHistoryPage(id, stored, cursor, limit);
+    json.writeBooleanField("complete", page.history.hasVersion());
     json.writeArrayFieldStart("items");
-    for (HistoryItem item : versions) {
-      writeVersion(json, item, history.findParent(item.version()));
+    for (HistoryItem item : page.items.reversed()) {
+      writeVersion(json, item, page.history.findParent(item.version()));
     }
     json.writeEndArray();
-    Json.writeNullableField(json, "next", hasMore ? versions.getLast().formatCursor() : null);
+    Json.writeNullableField(
+        json, "next", page.hasMore ? page.items.getFirst().formatCursor() : null);
+  }
+
+  /**
+   * Derives the versions of only the last edits of {@code stored}, as each may need a merge. Where
+   * those merges are costly, the page has fewer than {@code limit} items.
+   */
+  private HistoryPage readHistoryPage(Id node, List<Edit> stored, String cursor, int limit) {
+    long editCount = FIRST_EDIT_COUNT;
+    while (true) {
+      NodeHistory history = snapshot.startHistory(node);
+      long startWork = WorkScope.getMergeWork();
+      List<HistoryItem> items =
+          replayItems(history, stored, (int) Math.max(0, stored.size() - editCount));
+      long work = WorkScope.getMergeWork() - startWork;
+      int end =
+          cursor.isEmpty()
+              ? items.size()
+              : items.stream().map(HistoryItem::formatCursor).toList().indexOf(cursor);
+      long growth =
+          Math.min(Math.max(4, 2L * limit / editCount), MAX_PAGE_MERGE_WORK / Math.max(1, work));
+      boolean isWhole = editCount >= stored.size();
+      if (isWhole && end < 0) {
+        throw createBadCursor(cursor);
+      } else if (isWhole || end > limit || (end > 1 && growth < 2)) {
+        int start = Math.max(isWhole ? 0 : 1, end - limit);
+        return new HistoryPage(history, items.subList(start, end), start > 0);
+      }
+      editCount *= Math.max(2, growth);
+    }
+  }
+
+  /** Returns the versions of {@code stored} from soon after {@code firstIndex} on, oldest first. */
+  private static List<HistoryItem> replayItems(
+      NodeHistory history, List<Edit> stored, int firstIndex) {
+    stored.subList(0, firstIndex).forEach(history::skipEdit);
+    List<HistoryItem> items = new ArrayList<>();
+    for (Edit edit : stored.subList(firstIndex, stored.size())) {
+      boolean isExact = history.isExact();
+      NodeVersion own = history.applyEdit(edit);
+      if (isExact) {
+        if (own != null) {
+          items.add(new HistoryItem(own, null));
+        }
+        history
+            .getOtherVersions()
+            .forEach((other, version) -> items.add(new HistoryItem(version, other)));
+      }
+    }
+    return items;
   }
 
   /** Reports the versions from the oldest on; none if the node's creation is not stored yet. */

@@ -1,0 +1,69 @@
+package keel.core.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import keel.core.Edit;
+import keel.core.MergeLimitException;
+import keel.core.WorkScope;
+import keel.core.scenario.ContendedHistory.Shape;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A snapshot merges a costly text for its document, and a caller can end a merge. */
+class SharedMergeTest {
+  private static final long WORK_LIMIT = 10_000;
+
+  @ParameterizedTest
+  @EnumSource(names = {"MARKED_TOKENS", "LOG_LINES", "SPLITS_AND_JOINS"})
+  void editUsesTheMergeOfASnapshot(Shape shape) {
+    Peer hub = new ContendedHistory(shape, 24, 1).addConcurrentRounds(1, 16).hub;
+    hub.restart();
+    long treeHash = hub.document.getTreeHash();
+    Runnable edit =
+        () -> WorkScope.callWithMergeLimit(WORK_LIMIT, () -> hub.spliceText("p", 0, 0, "New. "));
+
+    MergeLimitException exceeded = catchThrowableOfType(MergeLimitException.class, edit::run);
+    assertThat(hub.document.getTreeHash()).isEqualTo(treeHash);
+    String expected = "New. " + replayEdits(hub.log).document.getNode(hub.getId("p")).text();
+    hub.document.createSnapshot().shareTextMerge(exceeded.getNode());
+    edit.run();
+
+    assertThat(hub.getText("p")).isEqualTo(expected);
+    assertThat(replayEdits(hub.log).describeState()).isEqualTo(hub.describeState());
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void sharedMergeIsNotUsedAfterAChange(Shape shape) {
+    Peer hub = new ContendedHistory(shape, 16, 2).addConcurrentRounds(1, 12).hub;
+    int firstIndex = hub.log.size() - 30;
+    Peer sharing = replayEdits(hub.log.subList(0, firstIndex));
+    Peer plain = replayEdits(sharing.log);
+    for (Edit edit : hub.log.subList(firstIndex, hub.log.size())) {
+      sharing.document.createSnapshot().shareTextMerge(hub.getId("p"));
+      sharing.receiveEdits(List.of(edit));
+      plain.receiveEdits(List.of(edit));
+      assertThat(sharing.describeState()).isEqualTo(plain.describeState());
+    }
+  }
+
+  @Test
+  void cancelledReadEnds() {
+    Peer hub = new ContendedHistory(Shape.TOKENS, 2, 1).addConcurrentRounds(1, 2).hub;
+    assertThatThrownBy(() -> WorkScope.callCancellable(() -> true, () -> hub.getText("p")))
+        .isInstanceOf(CancellationException.class);
+    assertThat(hub.getText("p")).contains("valve");
+  }
+
+  private static Peer replayEdits(List<Edit> edits) {
+    Peer peer = new Peer(new HashMap<>(), 99);
+    peer.receiveEdits(edits);
+    return peer;
+  }
+}
