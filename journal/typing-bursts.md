@@ -47,6 +47,8 @@ A checkpoint or a stored composition can give a neighbour a withheld edit. The p
 One caret rule replaces `typing-run.ts` and `leading-line.ts`: for 3 s after a colleague has changed a character beside the caret, the next key forms no word with it.
 Its first version lost that junction in an undo, which fused two words in 2 of the first 5 runs with corrections.
 
+A Backspace that had waited was replayed by selecting its character, which ended the undo step. An undo then left half of a word, in 6 of the first 35 runs on one peer.
+
 ## Measurements
 
 The three reproduction scripts of ordinary keys pass, and so do the 59 older ones of the editor.

@@ -164,6 +164,22 @@ test("a line break in a cell waits for a colleague's number", async ({ openRemot
   await expectTexts(bo.page, ["Stop.", "Max", "Torque to 1250 Nm"]);
 });
 
+test("a corrected word that has waited for another tab is one undo step", async ({
+  openTypists,
+}) => {
+  const [ann, bo] = await openTypists("Go");
+  await ann.selectText("Go|");
+  await ann.typeKeys(" on");
+  await bo.selectText("|Go on");
+  for (const key of ["1", "7", "Backspace", "2", "Control+z", "4", "8", " "])
+    await bo.page.keyboard.press(key);
+  await expect(bo.page.getByTestId("page-wait")).toContainText("Another tab");
+
+  await advanceClock(ann.page, 6000);
+
+  await bo.expectExport("para:48 Go on");
+});
+
 test("the keys of a single user wait for no request of a burst", async ({ openSection }) => {
   const section = await openSection(createParagraph("Drain"));
   const { page } = section;

@@ -33,10 +33,8 @@ export function applyKeyDefault(editor: Editor, event: KeyboardEvent): void {
   } else {
     selection.modify(alteration, direction, granularity);
   }
-  editor.isExtendingDeletion = isDeletion;
-  editor.flushInput();
-  editor.isExtendingDeletion = false;
-  if (isDeletion) editor.typeText("");
+  if (isDeletion) editor.deleteBrowserSelection();
+  else editor.flushInput();
 }
 
 function getGranularity({ key, ctrlKey, altKey, metaKey }: KeyboardEvent): string {
