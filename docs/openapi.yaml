@@ -1612,6 +1612,7 @@ components:
         edit: { type: string }
         created: { type: array, items: { type: string } }
         skipped: { type: array, description: "For an undo, the nodes that it left alone because they have changed since, or the edit is part of their open text conflict", items: { type: string } }
+        skippedUnknown: { type: boolean, description: "Only in the reply to a retry whose edit has returned without its history. `skipped` is then empty, although nodes may have been skipped" }
     ReleaseRequest:
       type: object
       required: [name]

@@ -58,6 +58,40 @@ class RepeatedRequestTest {
   }
 
   @Test
+  void undoThatReturnsToAnOldCopyListsItsSkippedNodes() throws Exception {
+    Path laptopData = directory.resolve("laptop");
+    Path oldCopy = directory.resolve("old");
+    PeerFixture.createManual(laptopData).close();
+    copyFiles(laptopData, oldCopy);
+    PeerFixture laptop = PeerFixture.startPeer(laptopData, null);
+    try (PeerFixture office =
+        PeerFixture.startPeer(directory.resolve("office"), laptop.getInvitation())) {
+      String request;
+      JsonNode first;
+      try (laptop) {
+        String node =
+            laptop.insertNode("root", "{'type':'para','text':'Torque to 50 Nm'}").getFirst();
+        String change = "{'op':'text','node':'%s','offset':10,'delete':2,'insert':'%s'}";
+        JsonNode edit = laptop.applyEdit(change, node, 55).get("edit");
+        office.waitUntilIdentical(laptop);
+        office.applyEdit(change, node, 60);
+        laptop.waitUntilIdentical(office);
+        request = "{'operations':[{'op':'undo','edit':" + edit + "}]}";
+        first = laptop.sendPost("/edits", request).getJson();
+        assertThat(PeerFixture.listStrings(first.get("skipped"))).containsExactly(node);
+        office.waitUntilIdentical(laptop);
+      }
+
+      try (PeerFixture restored = PeerFixture.startPeer(oldCopy, office.getInvitation())) {
+        restored.waitUntilIdentical(office);
+        PeerFixture.waitUntil(
+            "the history", () -> restored.getStatus().get("hasHistory").asBoolean());
+        assertThat(restored.sendPost("/edits", request).getJson()).isEqualTo(first);
+      }
+    }
+  }
+
+  @Test
   void largeRevertListsItsSkippedNodesAfterARestart() throws Exception {
     String request;
     JsonNode first;

@@ -4,11 +4,14 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import keel.core.Edit;
+import keel.core.EditStep;
 import keel.core.Id;
 import keel.core.MergeLimitException;
 import keel.core.Operation;
+import keel.core.document.Document;
 import keel.core.document.DocumentSnapshot;
 import keel.formats.jsonl.NodeJson;
 import keel.formats.presentation.MovedScopes;
@@ -17,6 +20,7 @@ import keel.peer.api.context.ApiContext;
 import keel.peer.http.Exchange;
 import keel.peer.http.Handler;
 import keel.peer.http.HttpException;
+import keel.peer.http.JsonFields;
 import keel.peer.people.Role;
 import keel.storage.EditReceipt;
 import keel.storage.ReplicaListener;
@@ -137,22 +141,56 @@ public final class EditSubmissionResource implements Handler {
       throw exceeded;
     }
     exchange.sendJsonWhenDone(
-        saved,
-        receipt ->
-            json -> {
-              json.writeStringField("edit", receipt.edit().toString());
-              NodeJson.writeIds(json, "created", receipt.created());
-              if (listsSkipped) {
-                NodeJson.writeIds(
-                    json,
-                    "skipped",
-                    context.replica().getDocument().listSkippedNodes(receipt.edit()));
-              }
-            });
+        listsSkipped
+            ? saved.thenCompose(this::addSkippedNodes)
+            : saved.thenApply(EditSubmissionResource::encodeReceipt),
+        Function.identity());
     // A large edit is still being built on a worker, and the next request must not overtake it.
     if (appliedEditCount > previousCount && !saved.isDone()) {
       exchange.allowOverlap();
     }
+  }
+
+  private static JsonFields encodeReceipt(EditReceipt receipt) {
+    return json -> {
+      json.writeStringField("edit", receipt.edit().toString());
+      NodeJson.writeIds(json, "created", receipt.created());
+    };
+  }
+
+  /**
+   * An edit that has returned from another peer has no inverses, so it is read from the history.
+   */
+  private CompletableFuture<JsonFields> addSkippedNodes(EditReceipt receipt) {
+    Document document = context.replica().getDocument();
+    if (document.getUndoHistory().hasInverses(receipt.edit())) {
+      return CompletableFuture.completedFuture(
+          encodeSkipped(receipt, document.listSkippedNodes(receipt.edit())));
+    }
+    return context
+        .replica()
+        .findEdit(receipt.edit())
+        .thenApply(
+            edit ->
+                encodeSkipped(
+                    receipt,
+                    edit == null
+                        ? null
+                        : Document.listSteps(edit).stream()
+                            .filter(step -> step.action() == EditStep.Action.SKIP)
+                            .map(EditStep::node)
+                            .toList()));
+  }
+
+  /** {@code skipped} is null if this peer cannot know. */
+  private static JsonFields encodeSkipped(EditReceipt receipt, @Nullable List<Id> skipped) {
+    return json -> {
+      encodeReceipt(receipt).writeFields(json);
+      NodeJson.writeIds(json, "skipped", skipped == null ? List.of() : skipped);
+      if (skipped == null) {
+        json.writeBooleanField("skippedUnknown", true);
+      }
+    };
   }
 
   CompletableFuture<EditReceipt> saveEdit(EditRequest request, @Nullable String key) {
