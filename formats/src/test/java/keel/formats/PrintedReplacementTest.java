@@ -78,9 +78,19 @@ class PrintedReplacementTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1/2, 0.5, 0", "1/2 in, 12.7 mm, 0", "1/2, 3/4, 2", "14C, R12, 0", "14C, 12C, 1"})
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          1/2    | 0.5     | 1 | Use 0.5 in, 1^1/2 in and ^14C.
+          1/2 in | 12.7 mm | 1 | Use 12.7 mm, 1^1/2 in and ^14C.
+          1/2    | 3/4     | 2 | Use ^3/4 in, 1^3/4 in and ^14C.
+          14C    | R12     | 1 | Use ^1/2 in, 1^1/2 in and R12.
+          14C    | 12C     | 1 | Use ^1/2 in, 1^1/2 in and ^12C.
+          """)
   void replacementRaisesNoTextInPlaceOfAFractionOrPrefix(
-      String find, String replace, int expectedCount, @TempDir Path directory) throws IOException {
+      String find, String replace, int expectedCount, String expected, @TempDir Path directory)
+      throws IOException {
     String half = "<superscript>1</superscript>/<subscript>2</subscript>";
     Document document =
         SourceFixture.importSources(
@@ -91,6 +101,9 @@ class PrintedReplacementTest {
                     .formatted(half, half)));
 
     replaceText(document, find, replace, expectedCount);
+
+    String html = XmlFixture.exportText(document, ExportFormat.HTML);
+    assertThat(SourceFixture.extractText(html.replaceAll("</?sub>", ""))).endsWith(expected);
   }
 
   private static void replacePartNumber(Document document, int expectedCount) {

@@ -75,6 +75,7 @@ class WarningsTest {
         formatBox(BORDER, "Tank entry", first, "CAUTION: deep.", second),
         formatBox(BORDER, "Caution Before entry")
             + formatBox(BORDER + WordFixture.formatNumbering(1, 1), first, second),
+        formatBox("", "WARNING", first, second) + formatTable(formatCell("", "Tools")),
         formatBox(BORDER, "HATARI", first, second),
         formatTable(formatCell("", "WARNING"), formatCell("", first), formatCell("", second)),
         formatTable(

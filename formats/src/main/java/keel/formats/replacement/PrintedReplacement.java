@@ -369,10 +369,17 @@ public record PrintedReplacement(Presenter presenter, Replacement replacement)
       if (offset >= previousEnd
           && !signEdges.get(offset)
           && !signEdges.get(range.to())
-          && !detachesPrefix(text, range, prefixEnds)
           && !misreadsNumber(text.substring(offset, range.to()), offset, scriptEdges)) {
-        matches.add(running.createMatch(range));
-        previousEnd = range.to();
+        Match match =
+            !detachesPrefix(text, range, prefixEnds)
+                ? running.createMatch(range)
+                : offset > previousEnd && scriptEdges.get(offset)
+                    ? running.createBaselineMatch(range, scriptEdges)
+                    : null;
+        if (match != null) {
+          matches.add(match);
+          previousEnd = range.to();
+        }
       }
     }
     return matches;

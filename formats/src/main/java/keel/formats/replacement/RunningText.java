@@ -12,6 +12,7 @@ import keel.core.Mark;
 import keel.core.replace.RangeReplacement;
 import keel.formats.presentation.PresentedText;
 import keel.formats.xml.InlineContent;
+import org.jspecify.annotations.Nullable;
 
 /** A stored text without the objects that add no word to it, such as index terms and footnotes. */
 final class RunningText {
@@ -71,6 +72,31 @@ final class RunningText {
       }
     }
     return new Match(storedOffsets[range.from()], getStoredEnd(range.to()), parts.reversed());
+  }
+
+  /**
+   * As {@link #createMatch}, but the new text has only the marks of the space before {@code range}.
+   * Returns null without such a space, or if a mark other than a script would be lost.
+   */
+  @Nullable Match createBaselineMatch(RangeReplacement range, BitSet scriptEdges) {
+    int start = range.from() - 1;
+    if (start < 0
+        || !Character.isSpaceChar(text.charAt(start))
+        || !marks.stream()
+            .filter(mark -> mark.from() < range.to() && start < mark.to())
+            .allMatch(
+                mark ->
+                    mark.from() <= start
+                        ? range.to() <= mark.to()
+                        : mark.to() <= range.to()
+                            && scriptEdges.nextSetBit(mark.from() + 1) == mark.to()
+                            && scriptEdges.get(mark.from()))) {
+      return null;
+    }
+    List<RangeReplacement> parts = new ArrayList<>();
+    addStoredParts(
+        new RangeReplacement(start, range.to(), text.charAt(start) + range.insert()), parts);
+    return new Match(storedOffsets[start], getStoredEnd(range.to()), parts.reversed());
   }
 
   /**

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import keel.formats.presentation.Warnings;
 import keel.formats.xml.SignalWords;
 import keel.formats.xml.XmlNode;
 
@@ -35,12 +36,18 @@ final class Admonitions {
 
   /**
    * Joins consecutive paragraphs of one style, and gives a signal word that stands alone the
-   * paragraph after it.
+   * paragraph after it. Without a box the end of such a warning is unknown, so the run of later
+   * paragraphs counts as a part of it.
    */
   static List<Block> joinParagraphs(List<Block> blocks) {
     List<Block> result = new ArrayList<>();
+    boolean isEndUnknown = false;
     for (Block block : blocks) {
       XmlNode node = block.node();
+      isEndUnknown &= block.kind() == Block.Kind.OTHER && node.name.equals("para");
+      if (isEndUnknown) {
+        node.setAttribute("role", Warnings.UNCLASSIFIED_BOX_ROLE);
+      }
       XmlNode open =
           !result.isEmpty() && result.getLast().kind() == Block.Kind.ADMONITION
               ? result.getLast().node()
@@ -55,6 +62,7 @@ final class Admonitions {
           && block.kind() == Block.Kind.OTHER
           && node.name.equals("para")) {
         open.getChildren().add(node);
+        isEndUnknown = isWarningElement(open);
       } else {
         result.add(block);
       }
