@@ -16,7 +16,7 @@ All times here are single runs on a machine with 32 cores and a load average of 
 | List the cells of each head once | One merge, 30 edits of each of 512 authors | 16 s | 2.4 s |
 | A snapshot keeps joined members | 1,000 splits and joins: memory area; export | 10.3; 10.2 CPU s | 1.0; 1.1 |
 | The same for the views that wrap it | The same: search | 11.7 CPU s | 2.7 |
-| Both | 1,600 splits and joins of two authors: conflicts | over 42 CPU s | 3.2 |
+| One search of the conflict index covers all members, with both | 1,600 splits and joins of two authors: conflicts | over 42 CPU s | 0.5 |
 | Replay a text once for all its unread changes | 1,000 splits and joins | over 52 CPU s | 6.6, before joined nodes shared a result |
 | Replay a side from a prefix, without stored merges | 2,695 sides of a manual that 150 peers wrote | 66 CPU s | 5.0 |
 | Drop the edits without a step on the text | The same | 5.0 | 3.7 |
@@ -30,7 +30,8 @@ edits and views for the workloads of the intention checker. The sides, exports a
 
 **Wrong guesses.** The study named the test for a mark's version as the cost of marks. Behind it was a second cubic cost, the erasure of the marks on parts of
 numbers. Deriving only a page's versions gained nothing on the large manual, because the default page has 1,000 of them. A first cache of members helped two
-listings of five: the others read through a second view.
+listings of five: the others read through a second view. A conflict list of 3 s after a restart seemed to settle the 42 s after 1,600 splits and joins, but that cost was in the
+*update* of the index, which searched the whole text for each changed member.
 
 ## Merges off the event loop
 

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import keel.core.Conflict;
 import keel.core.Id;
@@ -117,7 +118,12 @@ public final class ConflictIndex {
         for (Node member : listConnectedMembers(nodes, node)) {
           searchedIds.add(member.id);
           former.addAll(results.removeKey(member.id));
-          StateView.addConflictCandidates(nodes, member, candidates);
+          if (conflictsById.containsKey(member.id)) {
+            former.add(member.id);
+          }
+          if (ConflictFinder.mayHaveConflict(member, nodes.sites)) {
+            StateView.addConflictCandidates(nodes, member, candidates);
+          }
         }
       }
       for (long candidate : candidates.toLongArray()) {
@@ -167,7 +173,7 @@ public final class ConflictIndex {
     return Joins.listConnectedFamilies(nodes, node).stream()
         .flatMapToLong(family -> TextSlice.listMembers(family).longStream())
         .mapToObj(nodes::findFetchedNode)
-        .filter(member -> member != null && ConflictFinder.mayHaveConflict(member, nodes.sites))
+        .filter(Objects::nonNull)
         .toList();
   }
 

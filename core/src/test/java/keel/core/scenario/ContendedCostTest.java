@@ -43,6 +43,7 @@ class ContendedCostTest {
         (_, snapshot) -> snapshot.listMemoryRoots().forEach(snapshot::getNode)),
     CONFLICTS_AFTER_JOINS(
         40, MEMBER_RATIO, Read::splitAndJoin, (_, snapshot) -> snapshot.listConflicts()),
+    CONFLICT_UPDATE_AFTER_JOINS(40, MEMBER_RATIO, Read::splitAndJoin, Read::updateConflicts),
     UNREAD_CHANGES_AFTER_JOINS(40, LINEAR_RATIO, Read::splitAndJoin, Read::readUnreadChanges),
     SIDES_OF_A_LONG_HISTORY(
         8,
@@ -98,6 +99,15 @@ class ContendedCostTest {
       ContendedHistory history = new ContendedHistory(Shape.TOKENS, 4, 1);
       history.hub.addMark("p", "drain", "bold");
       return history.addConcurrentRounds(roundCount, 6);
+    }
+
+    private static void updateConflicts(Peer hub, DocumentSnapshot snapshot) {
+      Peer reader = new Peer(Map.of(), 99);
+      reader.receiveEdits(hub.log.subList(0, 1));
+      reader.document.createSnapshot().listConflicts();
+      reader.receiveEdits(hub.log);
+      assertThat(reader.document.createSnapshot().listConflicts())
+          .isEqualTo(snapshot.listConflicts());
     }
 
     private static void readText(Peer hub, DocumentSnapshot snapshot) {
