@@ -5,7 +5,7 @@
 - **Cause:** A join used `base.version` only for children, and counted as having seen the present words.
 - **Fix:** It first adds a space if the fused word differs from the one of that version. Its undo removes the space.
 - **Test:** `DelayedJoinTest`.
-- **Limit:** Changes on the same peer count as seen, because the editor can send a version that lacks its own last keys.
+- **Limit:** Changes of the same author on the same peer count as seen, because the editor can send a version that lacks its own last keys.
 - **Failed attempt:** Counting any unseen change that touched the word gave "12 5" for 125 after the word before it was deleted.
   An independent tester of the fixes (a model) found that.
 - **Open:** After an unseen undo and redo or an equal correction, the seen word is rebuilt wrongly and gets a needless space. A second tester (a model)

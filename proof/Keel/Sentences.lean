@@ -20,7 +20,11 @@ def isUppercase : Int → Bool := isInRanges [('A', 'Z'), ('À', 'Ö'), ('Ø', '
 
 def isLowercase : Int → Bool := isInRanges [('a', 'z'), ('ß', 'ö'), ('ø', 'ÿ')]
 
-def isDigit : Int → Bool := isInRanges [('0', '9'), ('¼', '¾'), ('⅐', '⅞'), ('０', '９')]
+def isDigit (value : Int) : Bool :=
+  isInRanges [('0', '9'), ('¼', '¾'), ('⅐', '⅞'), ('０', '９')] value ||
+    [0x0660, 0x06F0, 0x0966, 0x09E6, 0x0A66, 0x0AE6, 0x0B66, 0x0BE6,
+      0x0C66, 0x0CE6, 0x0D66, 0x0E50, 0x0ED0, 0x0F20, 0x1040, 0x17E0].any fun (zero : Int) =>
+        zero ≤ value && value ≤ zero + 9
 
 def listWords (text : List Int) : List (List Int) := (text.splitOnP isSeparator).filter (· ≠ [])
 
@@ -43,12 +47,21 @@ def dropCapital (word : List Int) : List Int :=
   | first :: rest => if isUppercase first then rest else []
   | [] => []
 
-/-- Holds for "it." and "Open", but after none of "e.g." and "Max.", and before no "50" or "M12". -/
+def abbreviations : List (List Int) :=
+  ["abs", "acc", "adj", "alt", "appr", "approx", "assy", "avg", "bzw", "ca", "cf", "dia",
+    "dim", "dvs", "dwg", "eg", "ekskl", "esp", "evt", "evtl", "excl", "exkl", "ext", "fig",
+    "ft", "gal", "gem", "ggf", "hhv", "ie", "iht", "in", "incl", "inkl", "int", "jf", "lb",
+    "lbs", "lt", "maks", "max", "min", "mind", "no", "nom", "nr", "oz", "pkt", "pos", "pr",
+    "qty", "ref", "rev", "sec", "sog", "sq", "std", "stk", "temp", "tol", "typ", "vgl", "vol",
+    "vs", "zzgl", "No", "Nr"].map fun (word : String) => word.toList.map fun character => (character.toNat : Int)
+
+/-- Holds for "it." and "Open", but after none of "e.g.", "incl." and "Max.", and before no "50". -/
 def isSentenceBoundary (left right : List Int) : Bool :=
   let stem := (reverseUnquoted left).tail.reverse
   let tail := dropCapital stem
   let mayBeAbbreviation := (reverseUnquoted left).head?.any (isOneOf ".") &&
-    2 ≤ tail.length && tail.length ≤ 5 && tail.all isLowercase
+    (2 ≤ tail.length && tail.length ≤ 5 && tail.all isLowercase ||
+      abbreviations.contains (stem.dropWhile (isOneOf "(\"'“‘«")))
   endsWithStop left && 2 ≤ stem.length && !stem.any (isOneOf ".") && !mayBeAbbreviation &&
     (dropCapital right).head?.any isLowercase
 

@@ -82,6 +82,8 @@ public sealed interface Operation {
    * @param marks those that the author saw on the text of {@code revision}; null if unknown
    * @param insertedMarks the marks that {@code insert} gets, outermost first, with offsets from its
    *     start. One that reaches beyond it extends the mark of its format there
+   * @param mayBeOutdated whether the author may have read an earlier text even without a {@code
+   *     revision}
    */
   record Splice(
       Id node,
@@ -91,8 +93,21 @@ public sealed interface Operation {
       @Nullable String revision,
       @Nullable String cursor,
       @Nullable List<Mark> marks,
-      List<Mark> insertedMarks)
+      List<Mark> insertedMarks,
+      boolean mayBeOutdated)
       implements Operation {
+    public Splice(
+        Id node,
+        int offset,
+        int deleteCount,
+        String insert,
+        @Nullable String revision,
+        @Nullable String cursor,
+        @Nullable List<Mark> marks,
+        List<Mark> insertedMarks) {
+      this(node, offset, deleteCount, insert, revision, cursor, marks, insertedMarks, false);
+    }
+
     public Splice(
         Id node,
         int offset,

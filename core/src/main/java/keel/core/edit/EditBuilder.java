@@ -152,6 +152,11 @@ public final class EditBuilder {
     }
     cursor = cursors.selectCursor(operations);
     requestedOperations = operations;
+    edit.requestingAuthor =
+        id ->
+            edit.isNew(id)
+                || (edit.isOwnSite(id)
+                    && author.equals(workspace.undoHistory().findAuthor(edit.sites.unpack(id))));
     BaseVersion baseVersion = null;
     if (!operations.isEmpty() && operations.getLast() instanceof Operation.Base base) {
       revisions.seenTexts = base.texts();
@@ -187,6 +192,9 @@ public final class EditBuilder {
           baseVersion == null
               ? requested
               : baseVersion.transformOperation(requested, this::getActiveNode);
+      if (operation instanceof Operation.Splice splice) {
+        new UnseenMarks(edit, revisions, marks).checkUnversioned(splice, baseVersion);
+      }
       for (Operation pin : pinner.listPins(operation)) {
         edit.runWithoutInverses(() -> applyOperation(author, pin));
       }

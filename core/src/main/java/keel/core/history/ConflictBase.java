@@ -1,10 +1,13 @@
 package keel.core.history;
 
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -18,6 +21,7 @@ import keel.core.state.EntryKind;
 import keel.core.state.KeyRange;
 import keel.core.state.Node;
 import keel.core.state.NodeSource;
+import keel.core.state.PackedIds;
 import keel.core.text.Words;
 import keel.core.tree.Joins;
 import keel.core.tree.TextSlice;
@@ -33,6 +37,7 @@ public final class ConflictBase {
   private final Node node;
   private final NodeReplay replay;
   private final List<Entry.TextHead> sideHeads = new ArrayList<>();
+  private final List<Edit> edits = new ArrayList<>();
   private final boolean isKnown;
 
   /** {@code sideEdits} has, by the entry of a side, its edit if that is stored. */
@@ -57,13 +62,36 @@ public final class ConflictBase {
 
   /** Call it for each edit that the state holds, in causal order. */
   public void applyEdit(Edit edit) {
-    if (isKnown && (wasSeenByAll(edit) || listHeads(edit).isEmpty())) {
+    if (isKnown) {
+      edits.add(edit);
+    }
+  }
+
+  /** A side covers only the edits of its own texts, but an edit that it covers may need others. */
+  private void replayCommonEdits() {
+    Int2LongMap seenIds = new Int2LongOpenHashMap();
+    List<Edit> common = new ArrayList<>();
+    for (Edit edit : edits.reversed()) {
+      long firstId = current.sites.pack(new Id(edit.site(), edit.firstCounter()));
+      List<Entry.TextHead> heads = listHeads(edit);
+      if (heads.isEmpty()
+          || wasSeenByAll(edit)
+          || firstId <= seenIds.get(PackedIds.getSiteIndex(firstId))) {
+        common.add(edit);
+        heads.stream()
+            .flatMapToLong(head -> Arrays.stream(head.context()))
+            .forEach(id -> seenIds.mergeLong(PackedIds.getSiteIndex(id), id, Math::max));
+      }
+    }
+    edits.clear();
+    for (Edit edit : common.reversed()) {
       EditDecoder.inspect(edit, current.sites, replay);
       replay.finishEdit();
     }
   }
 
   public SideComparison compareSides() {
+    replayCommonEdits();
     return new SideComparison(
         conflict.sides().stream()
             .map(side -> new MarkedText(Objects.requireNonNullElse(side.value(), ""), side.marks()))

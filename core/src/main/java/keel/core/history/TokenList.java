@@ -43,14 +43,31 @@ final class TokenList {
     int[] matches = matchTokens(other);
     int start = 0;
     int end = other.tokens.size();
-    for (int index = 0; index < matches.length; index++) {
-      if (matches[index] >= 0 && offsets.getInt(index + 1) <= from) {
-        start = matches[index] + 1;
-      } else if (matches[index] >= 0 && offsets.getInt(index) >= to) {
-        end = Math.min(end, matches[index]);
+    // A separator beside removed words matches on either side of them. The outer one counts.
+    for (int index = 0; index < matches.length && offsets.getInt(index + 1) <= from; index++) {
+      if (matches[index] >= 0) {
+        start =
+            (isEqualSeparator(index, other, start) && (index == 0 || matches[index - 1] >= 0)
+                    ? start
+                    : matches[index])
+                + 1;
+      }
+    }
+    for (int index = matches.length - 1; index >= 0 && offsets.getInt(index) >= to; index--) {
+      if (matches[index] >= 0) {
+        end =
+            isEqualSeparator(index, other, end - 1)
+                    && (index == matches.length - 1 || matches[index + 1] >= 0)
+                ? end - 1
+                : matches[index];
       }
     }
     return other.sliceText(start, end);
+  }
+
+  private boolean isEqualSeparator(int index, TokenList other, int otherIndex) {
+    return tokens.get(index).text().isBlank()
+        && tokens.get(index).equals(other.tokens.get(otherIndex));
   }
 
   private static int countCommonPrefix(List<Token> first, List<Token> second) {

@@ -139,7 +139,7 @@ final class HunkFinder {
     boolean extendsHunk =
         (followsHunk || (followsLeadingGroup && firstWords.stream().allMatch(this::isDigitGroup)))
             && (followsNumber
-                || (continuesSentence && firstWords.stream().anyMatch(Words::hasDigit)))
+                || (continuesSentence && firstWords.stream().anyMatch(Words::hasWesternDigit)))
             && mayChangeQuantity(firstWords);
     extendsHunk |= repeatsChangeOfLastHunk(from, to) || continuesQuantity(from, firstWords);
     hunkEndWords = lastWords;
@@ -232,7 +232,7 @@ final class HunkFinder {
     for (String word : lastWords) {
       boolean isInSentence = !word.isEmpty() && !Quantities.endsSentence(word, rules);
       continuesSentence |= isInSentence;
-      followsNumber |= isInSentence && Words.hasDigit(word);
+      followsNumber |= isInSentence && Words.hasWesternDigit(word);
     }
   }
 

@@ -226,7 +226,7 @@ final class InsertionMerger {
       Set<Cell> numbers = new HashSet<>();
       for (Branch branch : branches) {
         List<String> words = Words.split(Cell.renderView(inserted, branch));
-        if (!words.isEmpty() && Words.hasDigit(words.getFirst())) {
+        if (!words.isEmpty() && Words.hasWesternDigit(words.getFirst())) {
           inserted.stream()
               .filter(cell -> cell.isWordPart() && cell.isIn(branch))
               .findFirst()
@@ -257,7 +257,7 @@ final class InsertionMerger {
       for (Branch branch : branches) {
         if (isValue(Words.split(Cell.renderView(inserted, branch)))) {
           inserted.stream()
-              .filter(cell -> cell.isIn(branch) && Words.hasDigit(cell.render()))
+              .filter(cell -> cell.isIn(branch) && Words.hasWesternDigit(cell.render()))
               .findFirst()
               .ifPresent(numbers::add);
         }
@@ -306,7 +306,7 @@ final class InsertionMerger {
   /** Returns the cells that would fuse with another author's word before them. */
   private Set<Cell> findJunctions(Set<Cell> kept) {
     Set<Cell> junctions = new HashSet<>();
-    boolean hasNumber = kept.stream().anyMatch(cell -> Words.hasDigit(cell.render()));
+    boolean hasNumber = kept.stream().anyMatch(cell -> Words.hasWesternDigit(cell.render()));
     Cell previous = null;
     List<Branch> adjoining = new ArrayList<>(); // Those with `previous`, and no break after it.
     for (Cell cell : hunk) {
@@ -388,9 +388,9 @@ final class InsertionMerger {
   private boolean mayAdjoin(
       List<Cell> left, Branch leftAuthor, List<Cell> right, Branch rightAuthor) {
     String leftWord = Cell.renderView(left, leftAuthor);
-    boolean isLeftNumber = Words.hasDigit(leftWord);
+    boolean isLeftNumber = Words.hasWesternDigit(leftWord);
     String rightWord = Cell.renderView(right, rightAuthor);
-    boolean isRightNumber = Words.hasDigit(rightWord);
+    boolean isRightNumber = Words.hasWesternDigit(rightWord);
     if (rules != MergeRules.FORMAT_2 && !isLive && leftWord.equals(rightWord)) {
       return false;
     }

@@ -81,7 +81,7 @@ final class Quantities {
         && Stream.of(
                 oldText,
                 PinnedUnicode.isBlank(middle)
-                        && (Words.hasDigit(oldText) || !Words.hasDigit(newText))
+                        && (Words.hasWesternDigit(oldText) || !Words.hasWesternDigit(newText))
                     ? newText
                     : "")
             .anyMatch(
@@ -94,14 +94,14 @@ final class Quantities {
   /** Returns whether the last word of {@code text} is a number or a {@link #QUALIFIER}. */
   static boolean mayStartQuantity(String text) {
     String word = text.substring(Words.findStart(text, text.length()));
-    return Words.hasDigit(word) || QUALIFIER.matcher(word).matches();
+    return Words.hasWesternDigit(word) || QUALIFIER.matcher(word).matches();
   }
 
   /**
    * Returns whether {@code text} may be a new word that is being typed in front of {@code word}.
    */
   static boolean isPrefixed(String word, String text) {
-    return text.endsWith(word) && !Words.hasDigit(word);
+    return text.endsWith(word) && !Words.hasWesternDigit(word);
   }
 
   /**
@@ -118,11 +118,11 @@ final class Quantities {
     List<String> words = Words.split(joinDigitGroups(String.join(" ", Words.split(text))));
     if (words.size() == 3
         && QUALIFIER.matcher(words.getFirst()).matches()
-        && Words.hasDigit(words.get(1))) {
+        && Words.hasWesternDigit(words.get(1))) {
       words.removeFirst();
     }
     return words.size() <= 2
-        && Words.hasDigit(text)
+        && Words.hasWesternDigit(text)
         && (words.size() == 1 || !endsSentence(words.getFirst(), MergeRules.FORMAT_3));
   }
 
@@ -145,7 +145,7 @@ final class Quantities {
 
   /** Returns whether {@code word} can continue a number such as {@code 1 500}. */
   static boolean isDigitGroup(String word, MergeRules rules) {
-    return word.chars().takeWhile(Words::isDigit).count() == DIGIT_GROUP_LENGTH
+    return word.chars().takeWhile(Words::isWesternDigit).count() == DIGIT_GROUP_LENGTH
         && (word.length() == DIGIT_GROUP_LENGTH || rules != MergeRules.FORMAT_2);
   }
 }

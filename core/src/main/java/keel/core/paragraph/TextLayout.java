@@ -1,5 +1,7 @@
 package keel.core.paragraph;
 
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -40,6 +42,7 @@ final class TextLayout {
   /** The members whose text each host shows. A paragraph is removed once it is in the sequence. */
   private final Long2ObjectMap<long[]> paragraphs = new Long2ObjectLinkedOpenHashMap<>(2);
 
+  private final Long2LongMap targetsByMember = new Long2LongOpenHashMap(0);
   private final LongArrayList sequence = new LongArrayList();
 
   TextLayout(NodeSource nodes, Joins joins, List<Node> families, TextHeads heads) {
@@ -87,7 +90,10 @@ final class TextLayout {
         LongArrayList members = new LongArrayList(1);
         for (LongArrayList stack = LongArrayList.of(host); !stack.isEmpty(); ) {
           members.add(stack.topLong());
-          stack.addAll(listJoinedTo(stack.popLong()).reversed());
+          long member = stack.popLong();
+          LongArrayList tails = listJoinedTo(member);
+          tails.forEach(tail -> targetsByMember.put(tail, member));
+          stack.addAll(tails.reversed());
         }
         paragraphs.put(host, members.toLongArray());
       }
@@ -251,10 +257,12 @@ final class TextLayout {
             || (precedesInParagraph(getTarget(join), member)
                 && !mayBeReordered(previous)
                 && !mayBeReordered(member))) {
-          lifetimes.addAll(restrictToJoinOf(previous, own));
+          lifetimes.addAll(restrictToJoinsUpTo(getTarget(join), previous, own));
           if (nodes.getRules() != MergeRules.FORMAT_2) {
             listEndedPeriods(versions, join)
-                .forEach(period -> lifetimes.addAll(restrictToJoinOf(previous, period)));
+                .forEach(
+                    period ->
+                        lifetimes.addAll(restrictToJoinsUpTo(getTarget(join), previous, period)));
           }
         }
       }
@@ -283,6 +291,26 @@ final class TextLayout {
   private boolean precedesInParagraph(long first, long second) {
     return sequence.indexOf(first) < sequence.indexOf(second)
         && Joins.findHost(nodes, first) == Joins.findHost(nodes, second);
+  }
+
+  /**
+   * As {@link #restrictToJoinOf}, for each join that leads from {@code previous} to {@code target}.
+   */
+  private List<Lifetime> restrictToJoinsUpTo(long target, long previous, Lifetime own) {
+    List<Lifetime> lifetimes = restrictToJoinOf(previous, own);
+    if (nodes.getRules().compareTo(MergeRules.FORMAT_5) < 0) {
+      return lifetimes;
+    }
+    for (long member = targetsByMember.getOrDefault(previous, target);
+        member != target;
+        member = targetsByMember.getOrDefault(member, target)) {
+      long joined = member;
+      lifetimes =
+          lifetimes.stream()
+              .flatMap(lifetime -> restrictToJoinOf(joined, lifetime).stream())
+              .toList();
+    }
+    return lifetimes;
   }
 
   /** Two texts that are joined to one target are adjacent only for someone who saw both joins. */

@@ -1,6 +1,7 @@
 package keel.core.text;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 import keel.core.WorkScope;
@@ -47,7 +48,10 @@ public record DisputedMark(
                 || additions.stream()
                     .anyMatch(each -> Markups.shareRange(each.markup, markup, each.sites));
     List<DisputedMark> steps = new ArrayList<>(0);
-    for (DisputedMark mark : all.reversed()) {
+    // A mark of which the branch has seen no change must not erase a part that it has added.
+    List<DisputedMark> sorted = new ArrayList<>(all);
+    sorted.sort(Comparator.comparing(mark -> mark.hasChangeIn(branch)));
+    for (DisputedMark mark : sorted.reversed()) {
       if (!mark.isIn(branch)) {
         steps.add(mark);
       } else if (isRelevant.test(mark.markup)) {
@@ -60,11 +64,29 @@ public record DisputedMark(
       WorkScope.addMergeWork((long) WORK_PER_MARK * (1 + marks.size()));
       if (mark.isIn(branch)) {
         mark.setPresent(marks, true);
-      } else {
+
+      } else if (mark.hasChangeIn(branch)
+          || !marks.removeIf(other -> Markups.haveSameValue(other, mark.markup))) {
         Markups.eraseRange(marks, mark.markup, _ -> true, isRelevant, mark.family.text, mark.sites);
       }
     }
+    additions.forEach(mark -> mark.removeIfNested(marks));
     marks.removeIf(filter.negate());
+  }
+
+  private boolean hasChangeIn(Branch branch) {
+    return changes.stream().anyMatch(each -> getChange(each).isSeenBy(branch.head()));
+  }
+
+  /** Another author has added this mark inside a wider one. */
+  private void removeIfNested(List<Markup> marks) {
+    if (marks.stream()
+        .anyMatch(
+            other ->
+                Markups.containsRange(other, markup, sites)
+                    && !Markups.haveSameValue(other, markup))) {
+      marks.removeIf(other -> Markups.haveSameValue(other, markup));
+    }
   }
 
   private static DisputedMark of(
@@ -80,6 +102,10 @@ public record DisputedMark(
   public boolean coversCell(Cell cell) {
     return cell.range.family().id == family.id
         && Markups.countCharacters(markup, cell.text, sites) > 0;
+  }
+
+  int countCharacters() {
+    return Markups.countCharacters(markup, family.text, sites);
   }
 
   public boolean isIn(Branch branch) {

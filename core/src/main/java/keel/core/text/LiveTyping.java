@@ -1,6 +1,7 @@
 package keel.core.text;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -48,8 +49,9 @@ final class LiveTyping {
   }
 
   /**
-   * Returns whether {@code branches} are live, and all their authors but one only continue keys in
-   * {@code sentence} that all have seen. Hiding such a version would show its word unfinished.
+   * Returns whether {@code branches} are live, nobody changes whole words, and all their authors
+   * but one only continue keys in {@code sentence} that all have seen. Hiding such a version would
+   * show its word unfinished.
    */
   static boolean continuesSeenTyping(List<Cell> sentence, List<Branch> branches) {
     if (!areLive(branches)
@@ -62,11 +64,32 @@ final class LiveTyping {
             .flatMap(cell -> streamDisputedChangeIds(cell, branches))
             .collect(Collectors.toMap(PackedIds::getSiteIndex, id -> id, Math::min));
     long typistCount =
-        firstIds.values().stream()
-            .filter(id -> continuesKeys(sentence, branches, id))
-            .filter(id -> !changesWholeWords(sentence, branches, id))
-            .count();
-    return typistCount >= Math.max(1, firstIds.size() - 1);
+        firstIds.values().stream().filter(id -> continuesKeys(sentence, branches, id)).count();
+    return typistCount >= Math.max(1, firstIds.size() - 1)
+        && firstIds.values().stream().noneMatch(id -> changesWholeWords(sentence, branches, id));
+  }
+
+  /** Returns {@code branches}, with those first that have added to a number which all have. */
+  static List<Branch> sortByLongerNumbers(List<Cell> sentence, List<Branch> branches) {
+    List<Cell> continuations = new ArrayList<>(0);
+    for (int index = 1; index < sentence.size(); index++) {
+      Cell previous = sentence.get(index - 1);
+      Cell cell = sentence.get(index);
+      if (cell.kind == Cell.Kind.WORD
+          && cell.isPlainInsertion()
+          && Words.hasDigit(previous.render())
+          && previous.countHolders(branches) == branches.size()
+          && isNextKey(previous, cell)) {
+        continuations.add(cell);
+      }
+    }
+    return continuations.isEmpty() || !areLive(branches)
+        ? branches
+        : branches.stream()
+            .sorted(
+                Comparator.comparing(
+                    branch -> continuations.stream().noneMatch(cell -> cell.isIn(branch))))
+            .toList();
   }
 
   /**
@@ -146,6 +169,13 @@ final class LiveTyping {
     return branches.stream()
         .skip(1)
         .allMatch(branch -> cell.existsForBoth(branches.getFirst(), branch));
+  }
+
+  /** Returns whether the typist of {@code previous} typed {@code cell} within a few keys of it. */
+  static boolean isNextKey(Cell previous, Cell cell) {
+    return cell.text.length() > 0
+        && cell.getSiteIndex() == previous.getSiteIndex()
+        && Math.abs(cell.getFirstId() - previous.getLastId()) <= MAX_KEYSTROKE_ID_DISTANCE;
   }
 
   /** Returns whether only the typist of {@code cell} changed it, within a few keys of typing it. */

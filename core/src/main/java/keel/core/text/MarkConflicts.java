@@ -1,8 +1,14 @@
 package keel.core.text;
 
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.IntSummaryStatistics;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -26,6 +32,14 @@ final class MarkConflicts {
    */
   private record HeadIndex(BitSet wordBounds, BitSet sentenceBounds, BitSet differences) {}
 
+  /** A mark with its cells, the version of each head, and the branches whose version is shown. */
+  private record LocatedMark(
+      DisputedMark mark, List<Cell> cells, List<Version> versions, List<Branch> shown) {
+    Version getVersion(Branch branch) {
+      return versions.get(branch.head());
+    }
+  }
+
   final List<Cell> cells;
 
   private final Heads heads;
@@ -39,15 +53,74 @@ final class MarkConflicts {
   }
 
   /**
-   * Gives {@code marks} the state of {@code mark} in the shown version, and lists other changes.
+   * Gives {@code marks} the states of {@code disputed} in the shown version, and lists other
+   * changes.
    */
-  void mergeMark(DisputedMark mark, List<Entry.Markup> marks, List<Hunk> hunks) {
+  void mergeMarks(List<DisputedMark> disputed, List<Entry.Markup> marks, List<Hunk> hunks) {
+    Map<Integer, List<LocatedMark>> marksBySentence = new LinkedHashMap<>();
+    for (DisputedMark mark : disputed) {
+      LocatedMark located = locateMark(mark);
+      if (located != null) {
+        mergeMark(located, marks, hunks);
+        marksBySentence
+            .computeIfAbsent(
+                located.getVersion(located.shown.getFirst()).from, _ -> new ArrayList<>(1))
+            .add(located);
+      }
+    }
+    marksBySentence.values().forEach(sentence -> selectOneVersion(sentence, marks, hunks));
+  }
+
+  /**
+   * Authors who changed different marks of one {@code sentence} would get a number that nobody had.
+   */
+  private void selectOneVersion(
+      List<LocatedMark> sentence, List<Entry.Markup> marks, List<Hunk> hunks) {
+    List<LocatedMark> visible =
+        sentence.stream()
+            .filter(each -> each.cells.stream().anyMatch(cell -> cell.isShown))
+            .toList();
+    if (visible.size() < 2) {
+      return;
+    }
+    List<Branch> branches = new ArrayList<>(visible.getFirst().shown);
+    visible.forEach(each -> branches.retainAll(new HashSet<>(each.shown)));
+    BiPredicate<Branch, Branch> hasChange =
+        (branch, other) -> visible.stream().anyMatch(each -> each.mark.isChangedBy(branch, other));
+    Map<List<Boolean>, Branch> branchesByMarks = new LinkedHashMap<>();
+    for (Branch branch : branches) {
+      if (branches.stream()
+          .noneMatch(other -> hasChange.test(other, branch) && !hasChange.test(branch, other))) {
+        branchesByMarks.putIfAbsent(
+            visible.stream().map(each -> each.mark.isIn(branch)).toList(), branch);
+      }
+    }
+    List<Branch> rivals = List.copyOf(branchesByMarks.values());
+    if (rivals.size() < 2) {
+      return;
+    }
+    Branch winner = rivals.getFirst();
+    visible.forEach(each -> each.mark.setPresent(marks, false));
+    visible.stream()
+        .map(LocatedMark::mark)
+        .filter(mark -> mark.isIn(winner))
+        .sorted(Comparator.comparingInt(DisputedMark::countCharacters).reversed())
+        .forEach(mark -> mark.setPresent(marks, true));
+    List<Change> changes =
+        visible.stream().flatMap(each -> each.mark.listChanges().stream()).distinct().toList();
+    for (Branch rival : rivals.subList(1, rivals.size())) {
+      addSide(visible.getFirst().getVersion(rival), winner, changes, hunks);
+    }
+  }
+
+  /** Returns null if no cell has a character of {@code mark}. */
+  private @Nullable LocatedMark locateMark(DisputedMark mark) {
     IntSummaryStatistics indexes =
         IntStream.range(0, cells.size())
             .filter(index -> mark.coversCell(cells.get(index)))
             .summaryStatistics();
     if (indexes.getCount() == 0) {
-      return;
+      return null;
     }
     List<Cell> marked = cells.subList(indexes.getMin(), indexes.getMax() + 1);
     List<Version> versions =
@@ -55,7 +128,14 @@ final class MarkConflicts {
             .mapToObj(
                 head -> findVersion(Branch.ofHead(head, 0), indexes.getMin(), indexes.getMax()))
             .toList();
-    List<Branch> shown = listShownBranches(mark, versions);
+    return new LocatedMark(mark, marked, versions, listShownBranches(mark, versions));
+  }
+
+  private void mergeMark(LocatedMark located, List<Entry.Markup> marks, List<Hunk> hunks) {
+    DisputedMark mark = located.mark;
+    List<Cell> marked = located.cells;
+    List<Version> versions = located.versions;
+    List<Branch> shown = located.shown;
     Branch winner =
         shown.stream()
             .filter(

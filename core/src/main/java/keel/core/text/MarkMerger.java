@@ -66,7 +66,7 @@ final class MarkMerger {
     disputedTombstones.stream().filter(Markups::isErasure).forEach(this::applyErasure);
     List<ResizedMark> resized = heads.getMarks(family).resizedMarks;
     resized.forEach(mark -> mark.mergeVersions(marks, conflicts.cells));
-    heads.getMarks(family).disputedMarks.forEach(mark -> conflicts.mergeMark(mark, marks, hunks));
+    conflicts.mergeMarks(heads.getMarks(family).disputedMarks, marks, hunks);
     List<Entry.Markup> stored = family.getList(EntryKind.MARK);
     if (!marks.equals(stored)) {
       // Ids decide how equal ranges nest, so all resized marks are inserted again, in order.

@@ -25,7 +25,7 @@ public final class UnchangedWord {
       }
     }
     // The unknown text before a number may be its first groups, as in "1 500".
-    if (word.isEmpty() || Words.hasDigit(word.getFirst().render().substring(0, 1))) {
+    if (word.isEmpty() || Words.hasWesternDigit(word.getFirst().render().substring(0, 1))) {
       return List.of();
     }
     List<Cell> before = hunk.subList(0, hunk.indexOf(word.getFirst()));

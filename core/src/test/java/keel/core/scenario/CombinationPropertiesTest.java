@@ -53,6 +53,50 @@ class CombinationPropertiesTest {
     }
   }
 
+  @Test
+  void wordsThatOneSideDeletedAreNoInsertionOfTheOther() {
+    for (List<String> deletions :
+        List.of(
+            List.of("normally ", "not normally "),
+            List.of("not ", "not normally "),
+            List.of(" normally", " normally open"))) {
+      for (int index = 0; index < 8; index++) {
+        List<Peer> created =
+            Scenario.createPeers(
+                "R(t'Stop the pump. Do not normally open the drain. Wait here.')", 2);
+        List<Peer> peers = index % 2 == 0 ? created : created.reversed();
+        peers.getFirst().replaceText("t", deletions.getFirst(), "");
+        peers.getLast().replaceText("t", deletions.getLast(), "");
+        peers.get(index / 2 % 2).replaceText("t", index < 4 ? "pump" : "here.", "it.");
+        String expected = peers.getLast().getText("t").replaceAll(".*(Do.*drain).*", "$1");
+        Peer.synchronize(peers);
+        Peer peer = peers.getFirst();
+        for (Conflict conflict : peer.document.listConflicts()) {
+          if (compareSides(peer, conflict).listRanges().stream()
+              .allMatch(range -> range.changedSide() != null)) {
+            takeAllChanges(peer, conflict, index);
+            assertThat(peer.getText("t")).as("%s %d", deletions, index).contains(expected);
+          }
+        }
+      }
+    }
+  }
+
+  @Test
+  void baseHasTheSplitThatAnEarlierJoinNames() {
+    List<Peer> peers = Scenario.createPeers("R(t'Set 10 to 20 bar. ' u'Close it. Drain it.')", 2);
+    peers.getLast().splitText("u", "Drain", "v");
+    Peer.synchronize(peers);
+    peers.getFirst().joinText("v", "u");
+    Peer.synchronize(peers);
+    peers.getLast().joinText("u", "t");
+    peers.getLast().replaceText("t", "20", "25");
+    peers.getFirst().replaceText("t", "10", "12");
+    Peer.synchronize(peers);
+    takeAllChanges(peers.getFirst(), peers.getFirst().document.listConflicts().getFirst(), 0);
+    assertThat(peers.getFirst().getText("t")).isEqualTo("Set 12 to 25 bar. Close it. Drain it.");
+  }
+
   private static void checkHistory(int seed) {
     SplittableRandom random = new SplittableRandom(seed);
     List<Peer> peers = Scenario.createPeers("R(t'" + TEXT + "')", 2);

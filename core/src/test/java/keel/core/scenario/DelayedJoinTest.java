@@ -53,6 +53,16 @@ class DelayedJoinTest {
     assertThat(peer.renderTree()).isEqualTo(peers.getFirst().renderTree());
   }
 
+  @ParameterizedTest
+  @CsvSource({"colleague, Use 120 8 bolts", "peer1, Use 1208 bolts"})
+  void onlyTheAuthorsOwnLaterKeysOnOnePeerCountAsSeen(String typist, String expected) {
+    Peer peer = Scenario.createPeers("P(a'Use ' b'8 bolts')", 1).getFirst();
+    List<Id> version = readVersion(peer);
+    peer.commitEdit(typist, List.of(new Operation.Splice(peer.getId("a"), 4, 0, "120", null)));
+    joinText(peer, version);
+    assertThat(peer.getText("a")).isEqualTo(expected);
+  }
+
   @Test
   void joinFormsTheWordThatItsAuthorSaw() {
     List<Peer> peers = Scenario.createPeers("P(a'Tighten to ' b'20 Nm')", 2);

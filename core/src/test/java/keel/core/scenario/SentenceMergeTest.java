@@ -3,6 +3,7 @@ package keel.core.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import keel.core.Conflict;
 import keel.core.Id;
 import org.junit.jupiter.api.Test;
@@ -23,6 +24,10 @@ class SentenceMergeTest {
         "Bruk old maks. 20 bar.",
         "Use old ca. M20.",
         "Use old f.eks. Loctite 20.",
+        "Use old incl. Nord-Lock 20.",
+        "Fit old in. Schedule 20 pipe.",
+        "Drehmoment old bzw. Vorspannkraft 20 kN.",
+        "Use old (No. Two) 20.",
         "Use old Max. Torque 20 Nm.",
         "Use old type B. Size 20.",
         "old、20 bar"
@@ -58,6 +63,60 @@ class SentenceMergeTest {
     second.replaceText("t", secondOld, secondNew);
 
     assertThat(mergeText()).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0x30, 0x660, 0x6F0, 0x966, 0xE50})
+  void changesOfASentenceOf2000CharactersConflictInAnyScript(int zero) {
+    List<String> digits =
+        IntStream.range(0, 4).mapToObj(digit -> Character.toString(zero + digit)).toList();
+    createPeers(
+        "Use " + digits.get(0) + " and so on".repeat(200) + " to " + digits.get(1) + " bar.");
+    first.replaceText("t", digits.get(0), digits.get(2));
+    second.replaceText("t", digits.get(1), digits.get(3));
+    List<String> versions = List.of(first.getText("t"), second.getText("t"));
+    assertThat(mergeText()).isIn(versions);
+    assertThat(listSides()).containsExactlyInAnyOrderElementsOf(versions);
+  }
+
+  /** The text is imported, or was typed by one of the two authors before another edit. */
+  @ParameterizedTest
+  @CsvSource({
+    "'Use gasket No. |', %d",
+    "'Set it to max. |', %d bar",
+    "'Use e.g. |', M%d",
+    "Torque to |Nm., 'approx. %d '",
+    "|, max. %d bar",
+    "Torque the bolts|, ' to %d Nm.'",
+    "Torque the bolts|, ' evenly and in turn to %d Nm'",
+    "'Torque to |', %d"
+  })
+  void twoLiveValuesAtOnePointConflict(String text, String value) {
+    for (boolean isTyped : List.of(false, true)) {
+      createPeers(isTyped ? "" : text.replace("|", ""));
+      if (isTyped) {
+        first.typeText("t", 0, text.replace("|", ""));
+        first.insertNode("R", 0, "u(v'Stop.' w'Drain.' x'Vent.')");
+        Peer.synchronize(peers);
+      }
+      first.spliceText("t", text.indexOf('|'), 0, value.formatted(50));
+      second.spliceText("t", text.indexOf('|'), 0, value.formatted(60));
+      List<String> versions = List.of(first.getText("t"), second.getText("t"));
+      assertThat(mergeText()).as("isTyped=%b", isTyped).isIn(versions);
+      assertThat(listSides()).hasSize(2);
+    }
+  }
+
+  @Test
+  void restOfANumberConflictsWithFinishedWordsAndIsShown() {
+    createPeers("Torque the bolts to  Nm.");
+    first.typeText("t", 20, "1");
+    Peer.synchronize(peers);
+    first.typeText("t", 21, "20");
+    second.clockMillis += 1000;
+    second.spliceText("t", 11, 0, "M6 ");
+    assertThat(mergeText()).isEqualTo("Torque the bolts to 120 Nm.");
+    assertThat(listSides()).contains("Torque the M6 bolts to 1 Nm.");
   }
 
   @Test

@@ -48,6 +48,9 @@ public final class EditContext implements StepSink {
   /** While an undo is applied: whether its author, on this device, has spent an id. */
   public LongPredicate undoingAuthor = _ -> false;
 
+  /** Whether the author of this edit has spent an id, in this process. */
+  public LongPredicate requestingAuthor = _ -> false;
+
   /**
    * Tests whether the version of a text whose latest change has a given id includes the undone
    * edit.

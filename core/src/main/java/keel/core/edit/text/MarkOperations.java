@@ -93,6 +93,11 @@ public final class MarkOperations {
       if (present.stream().noneMatch(outer -> covers(outer, mark))) {
         for (Span span : findSpans(host, mark.from(), mark.to(), null)) {
           if (!new MarkResizer(edit).tryExtendElement(span.family(), span.createMarkup(mark))) {
+            // Two nested exponents would be a power of a power.
+            present.stream()
+                .filter(inner -> covers(mark, inner) && !expected.contains(inner))
+                .forEach(inner -> removeMark(host, inner.from(), inner.to(), inner.type(), null));
+            present.removeIf(inner -> covers(mark, inner) && !expected.contains(inner));
             insertMarkup(span.family(), span.createMarkup(mark));
           }
         }

@@ -77,6 +77,42 @@ public record UnseenMarks(EditContext edit, EditRevisions revisions, MarkOperati
     }
   }
 
+  /**
+   * Refuses a {@code splice} with neither marks nor a revision that changes a number whose marks
+   * another author has changed, unless {@code base} has that change. Call it before {@code splice}.
+   */
+  public void checkUnversioned(Operation.Splice splice, @Nullable BaseVersion base) {
+    if (!splice.mayBeOutdated() || splice.marks() != null || splice.revision() != null) {
+      return;
+    }
+    Node node = edit.getNode(splice.node());
+    NodeText text = NodeText.of(edit.nodes, node);
+    List<MarkChange> changes = text.listMarkChanges();
+    changes.removeIf(
+        change ->
+            edit.requestingAuthor.test(change.markup().id())
+                || (base != null && base.containsId(change.markup().id())));
+    for (ChangedNumber number :
+        changes.isEmpty() ? List.<ChangedNumber>of() : listChangedNumbers(node, splice)) {
+      boolean isErased =
+          splice.offset() <= number.from
+              && number.to <= splice.offset() + splice.deleteCount()
+              && !Words.hasDigit(splice.insert());
+      if (splice.offset() <= number.to
+          && number.from <= splice.offset() + splice.deleteCount()
+          && !isErased
+          && !computePartialCoverage(text.getMarks(edit.sites), number.from, number.to).isEmpty()) {
+        throw new InvalidOperationException(
+            InvalidOperationException.Code.STALE_REVISION,
+            "another author has marked a part of the number '"
+                + number.text
+                + "' in node "
+                + splice.node()
+                + "; read the node, and send its revision or marks");
+      }
+    }
+  }
+
   private List<ChangedNumber> listChangedNumbers(Node node, Operation.Splice splice) {
     String seen = revisions.readCharacters(node, splice.revision()).toString();
     Arguments.checkRange(seen, splice.offset(), (long) splice.offset() + splice.deleteCount());

@@ -85,7 +85,7 @@ record JoinJunction(EditContext edit, BaseVersion version) {
   /** The editor can send a version that lacks its own last keys. */
   private boolean hasSeen(long id) {
     return PackedIds.getSiteIndex(id) == SiteTable.INITIAL_SITE
-        || edit.isOwnSite(id)
+        || edit.requestingAuthor.test(id)
         || version.containsId(id);
   }
 }

@@ -151,7 +151,8 @@ final class OperationParser {
         takeRevision(),
         takeNullableString("cursor"),
         seenMarks,
-        insertedMarks);
+        insertedMarks,
+        /* mayBeOutdated= */ true);
   }
 
   private Operation createSetAttribute() throws IOException {
