@@ -6,5 +6,5 @@
 - **Wrong guess:** A fix seemed to need an edit of each referring element with the move, because a wider range in the HTML would differ from what
   a DITA tool makes of the XML. But the export already writes out any reference that it cannot express.
 - **Fix:** The range also has the adjacent siblings that were imported between its ends, which their ids tell. The XML export then writes out the content.
-- **Limits:** A step that is moved past one outside the range leaves it. If the two ends change order, the reuse reads `[missing: …]`.
+- **Limits:** A step that is moved to another parent leaves the range. If the two ends change order, the reuse reads `[missing: …]`.
 - **Tests:** `SplitReuseTest.itemThatPassesAnEndOfItsRangeStaysReused`, and "swapping the first two items …" in `imported-blocks.spec.ts`.

@@ -96,16 +96,22 @@ class SplitReuseTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"true,Vent 2. Stop 3. Open", "false,Stop 2. Open 3. Vent"})
-  void itemThatPassesAnEndOfItsRangeStaysReused(boolean movesFirst, String expected)
-      throws IOException {
+  @CsvSource({
+    "true,false,Vent 2. Stop 3. Open",
+    "false,false,Stop 2. Open 3. Vent",
+    "true,true,Vent 2. Stop 3. Open",
+    "false,true,Stop 2. Open 3. Vent"
+  })
+  void itemThatPassesAnEndOfItsRangeStaysReused(
+      boolean movesFirst, boolean passesOtherItem, String expected) throws IOException {
     Document document =
         SourceFixture.importSources(
             directory,
             "a.dita",
             SourceFixture.formatTopic(
                 "a",
-                "<ol><li id='s'>Stop</li><li>Vent</li><li id='o'>Open</li></ol><p>Reuse</p><ol><li conref='#a/s' conrefend='#a/o'/></ol>"));
+                "<ol>%s<li id='s'>Stop</li><li>Vent</li><li id='o'>Open</li>%1$s</ol><p>Reuse</p><ol><li conref='#a/s' conrefend='#a/o'/></ol>"
+                    .formatted(passesOtherItem ? "<li>Log</li>" : "")));
     NodeView item = XmlFixture.findNode(document, "Vent");
     XmlFixture.applyEdit(
         document,

@@ -77,6 +77,16 @@ class ConflictCombinationApiTest {
   }
 
   @Test
+  void conflictInADeletedParagraphHasSidesAndACombination() throws Exception {
+    String conflict = createConflict();
+    JsonNode combined = getCombination(conflict, "").get("combined");
+    first.applyEdit("{'op':'delete','node':'%s'}", node);
+    assertThat(getCombination(conflict, "").get("combined")).isEqualTo(combined);
+    assertThat(first.sendGet("/conflicts/" + conflict + "/sides").getJson().findValues("value"))
+        .hasSize(2);
+  }
+
+  @Test
   void equalCombinationsApplyOnce() throws Exception {
     String conflict = createConflict();
     JsonNode combined = getCombination(conflict, "").get("combined");

@@ -251,7 +251,7 @@ public final class EditBuilder {
         Node node = getActiveNode(restore.node());
         List<Id> restoredEntries =
             new MergedCells(edit, workspace.view()).listRestoredEntries(node);
-        moves.restoreNode(node);
+        moves.restoreInHost(node, () -> moves.restoreNode(node));
         moves.confirmPosition(node);
         restoreSpanRows(restoredEntries);
       }
@@ -557,7 +557,7 @@ public final class EditBuilder {
               moves.repeatMove(
                   move.state() == NodeState.LIVE ? node : splits.activatePart(node), move));
       case Inverse.SeparateText _ -> {
-        joins.separateText(node);
+        moves.separateInHost(node, () -> joins.separateText(node));
         reportUndo(node, !Joins.isJoined(edit.nodes, node));
       }
       case Inverse.RevertMove move -> revertMove(node, move);

@@ -6,16 +6,21 @@ import static keel.core.scenario.TableTest.readGrid;
 import static keel.core.scenario.TableTest.renderGrid;
 import static keel.core.scenario.TableTest.typeInCell;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import keel.core.Id;
+import keel.core.NodeContent;
 import keel.core.NodeView;
 import keel.core.Operation;
 import keel.core.Position;
 import keel.core.table.Grid;
+import keel.core.table.command.TablePlan;
+import keel.core.table.command.TablePlanner;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -245,5 +250,42 @@ class RowMoveTest {
     assertThat(renderGrid(peer)).isEqualTo(corrected);
     peer.apply(new Operation.Undo(correction), new Operation.Undo(move));
     assertThat(renderGrid(peer)).isEqualTo(initial);
+  }
+
+  @Test
+  void rowMovesToAnotherTableOnlyIfNeitherHasHadAColumnCommand() {
+    for (int changedIndex = 0; changedIndex < 3; changedIndex++) {
+      Peer peer = Scenario.createPeers("R", 1).getFirst();
+      List<Id> tables = new ArrayList<>();
+      for (int count = 0; count < 3; count++) {
+        NodeContent table =
+            TableTest.createNode(
+                "table",
+                Map.of(),
+                TableTest.createRow("Bolt", "Torque", "Length"),
+                TableTest.createRow("M10", "50", "60"));
+        tables.add(
+            peer.commitEdit(List.of(new Operation.Insert(peer.getId("R"), Position.LAST, table)))
+                .getCreated()
+                .getFirst());
+      }
+
+      TablePlan plan =
+          new TablePlanner(peer.document, tables.get(changedIndex), peer.random)
+              .planDeleteColumn(1);
+      if (!plan.pins().isEmpty()) {
+        peer.commitEdit(plan.pins());
+      }
+      peer.commitEdit(plan.changes());
+      Operation move =
+          new Operation.Move(
+              peer.document.getChildren(tables.get(0)).getLast(), tables.get(1), Position.LAST);
+      if (changedIndex < 2) {
+        assertThatThrownBy(() -> peer.apply(move)).hasMessageContaining("under other headings");
+      } else {
+        peer.apply(move);
+        assertThat(peer.document.getChildren(tables.get(1))).hasSize(3);
+      }
+    }
   }
 }

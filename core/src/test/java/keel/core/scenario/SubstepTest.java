@@ -220,4 +220,24 @@ class SubstepTest {
     peer.undoEdit(undo);
     assertThat(peer.renderTree()).isEqualTo("P(s'A ' t'B'(e f))");
   }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, false", "true, true"})
+  void restoredOrSeparatedSubstepLeavesTheLaterJoinOfItsStep(boolean isJoined, boolean isUndo) {
+    List<Peer> peers = Scenario.createPeers("P(s'A ' t'B '(x'C' y))", 2);
+    Peer peer = peers.getFirst();
+    Id removal = isJoined ? peer.joinText("x", "t") : peer.deleteNode("x");
+    Peer.synchronize(peers);
+    peers.getLast().joinText("t", "s");
+    Peer.synchronize(peers);
+    String before = peer.renderTree();
+    Id edit = isUndo ? peer.undoEdit(removal) : peer.restoreNode("x");
+    assertThat(peer.renderTree()).isEqualTo("P(s'A B '(x'C' y))");
+    assertThat(peer.describeConflicts()).isEmpty();
+    Id redo = peer.undoEdit(edit);
+    if (isUndo) { // The redo of a join is skipped once its node has another parent.
+      assertThat(peer.document.listSkippedNodes(redo)).isNotEmpty();
+    }
+    assertThat(peer.renderTree()).isEqualTo(isUndo ? "P(s'A B '(x'C' y))" : before);
+  }
 }

@@ -1,8 +1,11 @@
 package keel.formats.presentation;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import keel.core.Id;
+import keel.core.MergeRules;
 import keel.core.NodeView;
 import keel.formats.xml.DitaReferences;
 
@@ -12,8 +15,8 @@ public final class ReusedRanges {
 
   /**
    * Returns the siblings from {@code start} to the element that {@code endUri} names, or none if
-   * that is no sibling at or after it. Adjacent siblings that were imported between the two still
-   * count.
+   * that is no sibling at or after it. Other siblings that were imported between the two still
+   * count; before format 5, only adjacent ones.
    */
   static List<Id> listRange(ManualTree tree, NodeView start, String endUri) {
     List<Id> siblings =
@@ -33,6 +36,10 @@ public final class ReusedRanges {
             start.id().site() == end.site()
                 && start.id().compareTo(id) < 0
                 && id.compareTo(end) < 0;
+    if (tree.getDocument().getRules().compareTo(MergeRules.FORMAT_5) >= 0) {
+      Set<Id> range = new HashSet<>(siblings.subList(firstIndex, lastIndex + 1));
+      return siblings.stream().filter(id -> range.contains(id) || wasInRange.test(id)).toList();
+    }
     while (firstIndex > 0 && wasInRange.test(siblings.get(firstIndex - 1))) {
       firstIndex--;
     }

@@ -138,7 +138,7 @@ public final class MoveOperations {
   public void restoreInHost(Node node, long deleteTimestamp, Runnable restoration) {
     Node parent = node.state == NodeState.DELETED ? nodes.getParent(node) : null;
     Node host =
-        parent == null || !isJoinedSince(parent, deleteTimestamp) || Joins.isJoined(nodes, node)
+        parent == null || !isJoinedSince(parent, deleteTimestamp)
             ? null
             : nodes.findVisibleNode(Joins.findHost(nodes, parent));
     if (parent == null || host == null) {
@@ -153,6 +153,29 @@ public final class MoveOperations {
           keys.findJoinPrefix(parent, node, destination.parent(), destination.position());
       moveWithPrefix(node, destination.parent(), destination.position(), prefix);
     }
+  }
+
+  /** As above, for a restore or separation, which ends every deletion of {@code node}. */
+  public void restoreInHost(Node node, Runnable restoration) {
+    restoreInHost(
+        node,
+        node.getDeleteMarkers().stream()
+            .mapToLong(Entry.DeleteMarker::timestamp)
+            .min()
+            .orElse(Long.MAX_VALUE),
+        restoration);
+  }
+
+  /** As above, for the undo of a join, whose redo joins {@code node} from where it is then. */
+  public void separateInHost(Node node, Runnable separation) {
+    int[] inverseCount = {0};
+    restoreInHost(
+        node,
+        () -> {
+          separation.run();
+          inverseCount[0] = edit.inverses.size();
+        });
+    edit.inverses.subList(inverseCount[0], edit.inverses.size()).clear();
   }
 
   /** Moves {@code node} directly after {@code host}, and before what others insert there. */

@@ -50,12 +50,37 @@ public final class EntryPinner {
 
   private List<Operation> pinForMove(Operation.Move move) {
     NodeView node = document.getNode(move.node());
+    checkColumnsStay(node, move.parent());
     Set<Operation> pins = new LinkedHashSet<>(pinForRemoval(node.id()));
     pins.addAll(pinForArrival(node.type(), move.parent(), move.position()));
     if (node.type().equals("row") && (!pins.isEmpty() || affectsPinnedSpan(move))) {
       pins.add(new Operation.SetAttribute(node.id(), SpanRows.MOVED, "true"));
     }
     return List.copyOf(pins);
+  }
+
+  /** Entries name or count the original columns of their table, which a column command reorders. */
+  private void checkColumnsStay(NodeView node, Id newParent) {
+    Id parent = node.parent();
+    if (parent == null
+        || parent.equals(newParent)
+        || !(node.type().equals("row") || TableSource.GROUP_TYPES.contains(node.type()))) {
+      return;
+    }
+    NodeView source = findTable(parent);
+    NodeView target = findTable(newParent);
+    for (NodeView table :
+        source.id().equals(target.id()) ? List.<NodeView>of() : List.of(source, target)) {
+      if (table.attributes().keySet().stream().anyMatch(TableAttributes::isColumnChange)) {
+        throw new InvalidOperationException(
+            InvalidOperationException.Code.BAD_REQUEST,
+            "node "
+                + node.id()
+                + " cannot move to another table: a column of table "
+                + table.id()
+                + " has been inserted, moved or deleted, so its values would be under other headings; insert a row there and fill its cells");
+      }
+    }
   }
 
   /** Returns whether {@code move} takes a row out of a span that has pins, or into one. */

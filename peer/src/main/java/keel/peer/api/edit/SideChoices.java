@@ -86,7 +86,7 @@ public final class SideChoices {
 
   public static Conflict getTextConflict(DocumentSnapshot snapshot, String id) {
     Id node = Conflict.parseNodeId(id);
-    return (node == null ? List.<Conflict>of() : snapshot.getValueConflicts(node))
+    return (node == null ? List.<Conflict>of() : snapshot.getConflicts(node))
         .stream()
             .filter(
                 conflict ->
