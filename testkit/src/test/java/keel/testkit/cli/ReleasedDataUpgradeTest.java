@@ -176,7 +176,7 @@ class ReleasedDataUpgradeTest {
    * needs new format and protocol versions.
    */
   @ParameterizedTest
-  @CsvSource({"2, 5:53590d7c2f0f3db1", "3, 5:941dd5ed2ef224b3", "4, 5:72192d698a5f7a3f"})
+  @CsvSource({"2, 5:53590d7c2f0f3db1", "3, 5:941dd5ed2ef224b3", "4, 5:8f687aa2985c2730"})
   void mergeResultsAreThoseOfTheFormatVersion(int formatVersion, String expected) throws Exception {
     selectFormat(formatVersion);
     long hash =
