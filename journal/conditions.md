@@ -31,6 +31,9 @@ Only the last was built; the others were rejected on paper.
 The first version failed 7 of 1,500 histories of the new workload `conditions`. A context has only the highest id of each site, so a record that a marker wrote on the moved node itself
 seemed to have seen the move. Later runs found inserted and then joined or split nodes, and the undo of a split whose first part had been joined to another mark.
 
+In a chapter of 21,000 nodes, on a busy machine and in CPU time, marking it took 23 ms and the next listing of conflicts 45 ms. Inserts and moves of steps cost the same with and without the mark.
+The listing after a move of one of its 1,000 sections took 45 ms instead of 20 ms, because that changes an entry of the chapter, whose subtree is then walked.
+
 - A row has no `SeenOrder`, so a new row takes a concurrent mark of its table without a conflict. So do words that are typed in a paragraph.
 - The undo of a move or deletion inside a node that is marked concurrently is a needless conflict: the withdrawn position is no longer stored.
 - A part is compared only with the node that was marked. If that is split and marked again, a concurrent part lacks the first mark silently; `ConditionTest` has it as an expected failure.
