@@ -15,7 +15,8 @@ each shown word, with its marks, and each sentence with a digit must occur in on
 
 ## What it cannot find
 
-`WordRule` refused nothing in 400 histories each of four workloads: the Lean model proves that property of the rules before it. It guards against a later change of them.
+`WordRule` refused nothing in 400 histories each of four workloads: the Lean model proves that property of the rules before it. It guards against a later change of them:
+with `InsertionMerger.areAuthored` disabled, 12 of 500 histories of `characters` showed an invented word without it, and none with it.
 It would not have found the fused numbers of nested joins. There the *version* was rebuilt wrongly, so the fused word was in it. Only a test that knows what
 each author saw finds that, such as `NestedJoinPropertiesTest` and the intention checker.
 
