@@ -2,6 +2,8 @@
 import type { Attributes, Mark, NewNode, NodeId } from "../../api/types";
 import { createEmptyNode, omitIds } from "../model/page-model";
 import { getRole, type Role } from "../model/vocabulary";
+import type { CutOrigin } from "./cut-origin";
+import { flattenScripts } from "./scripts";
 
 export interface CopiedNode extends NewNode {
   children?: CopiedNode[];
@@ -19,6 +21,12 @@ export interface CopiedNode extends NewNode {
   conditions?: Attributes;
   /** The content of a picture from another program, until it is stored. */
   file?: File;
+  /** Present on the first node of a cut. */
+  cutOrigin?: CutOrigin;
+  /** Present on a cut cell: the entries and paragraphs in it that have an XML id, and so stay. */
+  idHolders?: { node: NodeId }[];
+  /** What the user must check once this is pasted. */
+  notice?: string;
 }
 
 export interface ClipboardContent {
@@ -27,6 +35,8 @@ export interface ClipboardContent {
   text: string;
   /** The rows of entries that a table takes instead, if the content can be read as cells. */
   rows?: CopiedNode[][];
+  /** Whether `rows` are the paragraphs of another program, which can also go into one cell. */
+  hasParagraphRows?: boolean;
 }
 
 /** XML cannot hold the control characters, and U+FFFC needs a mark to mean anything. */
@@ -49,11 +59,29 @@ export function cleanText(text: string): string {
 export function createContent(nodes: CopiedNode[], plainText: string): ClipboardContent {
   const text = cleanText(plainText);
   if (nodes.length === 0) return parsePlainText(text);
-  if (nodes.length === 1 && isPlainText(nodes[0]!) && nodes[0]!.isFragment === undefined) {
-    return { nodes: [restoreOuterSpaces(nodes[0]!, text)], text };
+  if (nodes.every((node) => isPlainText(node) && node.isFragment === undefined)) {
+    if (nodes.some((node) => node.text?.includes("\t") && !node.marks?.length)) {
+      const content = parsePlainText(nodes.map(flattenScripts).join("\n"));
+      if (content.nodes[0]?.type === "table") return { ...content, text };
+    }
+    if (nodes.length === 1) return { nodes: [restoreOuterSpaces(nodes[0]!, text)], text };
+    return { nodes, text, rows: listParagraphRows(nodes, text), hasParagraphRows: true };
   }
   const isTable = nodes.length === 1 && getCopiedRole(nodes[0]!) === "table";
   return { nodes, text, rows: isTable ? listRows(nodes[0]!) : undefined };
+}
+
+/** Only `text` has the empty lines, as separators that are longer than the others. */
+function listParagraphRows(nodes: CopiedNode[], text: string): CopiedNode[][] {
+  const separators = text.trim().match(/\n\s*/g) ?? [];
+  const lengths = separators.map((separator) => separator.split("\n").length - 1);
+  const minLength = lengths.reduce((first, second) => Math.min(first, second), Infinity);
+  return nodes.flatMap((node, index) => {
+    const length = lengths.length === nodes.length - 1 ? lengths[index] : undefined;
+    const emptyCount = length ? Math.ceil(length / minLength) - 1 : 0;
+    const emptyRows = Array.from({ length: emptyCount }, () => [{ type: "entry" }]);
+    return [[{ ...node, type: "entry" }], ...emptyRows];
+  });
 }
 
 /** HTML does not say whether the spaces around a few copied words were selected, but `text` does. */

@@ -16,6 +16,7 @@ import type { Grid, GridCell } from "../model/grid";
 import {
   findCommonAncestor,
   getDepth,
+  hasXmlId,
   isInside,
   isOnPage,
   listChildren,
@@ -26,11 +27,19 @@ import { findMarkPresentation, setMarkPresentation, type HtmlNode } from "../mod
 import { isGridPart, isListCell, type FieldRange, type SelectionExtent } from "../model/selection";
 import { getRole, holdsText } from "../model/vocabulary";
 import { sliceMarks } from "../sync/preview";
-import { createTable, getCopiedRole, unwrapNode, type CopiedNode } from "./content";
+import {
+  createTable,
+  getCopiedRole,
+  isPlainText,
+  unwrapEntry,
+  unwrapNode,
+  type CopiedNode,
+} from "./content";
+import { describeCutOrigin } from "./cut-origin";
 import { formatScript } from "./scripts";
 
 /** Returns undefined after a refusal. */
-export function copySelection(draft: Draft): CopiedNode[] | undefined {
+export function copySelection(draft: Draft, isCut = false): CopiedNode[] | undefined {
   const extent = draft.getExtent();
   const isAll =
     extent.ranges.length >= draft.fields.length - 1 &&
@@ -47,7 +56,8 @@ export function copySelection(draft: Draft): CopiedNode[] | undefined {
     draft.refusal = "Nothing was copied: a reused row can only be copied with all its columns.";
     return undefined;
   }
-  if (extent.listCrossedWindows().length === 0) return new Copier(draft, extent).copySelection();
+  if (extent.listCrossedWindows().length === 0)
+    return new Copier(draft, extent, isCut).copySelection();
   draft.refusal =
     "Nothing was copied: the selection holds a table or list that is too long. Move it in the outline.";
 }
@@ -86,9 +96,12 @@ export function cutSelection(
   const covered = [...model.nodes.values()].filter(({ id }) =>
     listPath(model, id).some((node) => extent.coversBlock(node)),
   );
-  const nodes = copySelection(draft);
+  const before = { ...model, nodes: new Map(model.nodes) };
+  const nodes = copySelection(draft, true);
   if (!nodes || !deleteSelection(draft, "cut")) return undefined;
-  return { nodes, deleted: covered.filter(({ id }) => !isOnPage(draft.model, id)) };
+  const deleted = covered.filter(({ id }) => !isOnPage(draft.model, id));
+  if (nodes[0]) nodes[0].cutOrigin = describeCutOrigin(draft, before, extent.ranges, deleted);
+  return { nodes, deleted };
 }
 
 /** Returns a whole copy of `root`, whose descendants are in `subtree`. */
@@ -112,17 +125,65 @@ class Copier {
   constructor(
     private readonly draft: Draft,
     private readonly extent: SelectionExtent,
+    private readonly isCut: boolean,
   ) {}
 
   copySelection(): CopiedNode[] {
     const { draft, extent } = this;
-    if (extent.ranges.length === 1) {
-      const content = this.copyField(draft.node, draft.from.field);
-      const isCell = !content.isFragment && this.isOnlyFieldOfCell();
-      return [
-        isCell ? createTable([[{ type: "entry", ...content }]]) : { type: "para", ...content },
-      ];
-    }
+    if (extent.ranges.length > 1) return this.addLineBreak(this.copyBlocks());
+    const content = this.copyField(draft.node, draft.from.field);
+    if (content.isFragment || draft.from.field === "label") return [{ type: "para", ...content }];
+    const conditions = readConditions(this.listLineHolders());
+    delete conditions?.type; // The kind of a DITA note.
+    if (!this.isOnlyFieldOfCell())
+      return [{ type: "para", ...content, conditions, attributes: conditions }];
+    const idHolders = this.listIdHolders(findGridCell(draft.model, draft.from.node)!.cell);
+    return [createTable([[{ type: "entry", ...content, conditions, idHolders }]])];
+  }
+
+  /** Returns the node of the selected line, and the ancestors that show no other text. */
+  private listLineHolders(): PageNode[] {
+    const { model, fields, from } = this.draft;
+    const hasOtherText = ({ id }: PageNode) =>
+      fields.some(
+        (field) =>
+          field.node !== from.node &&
+          this.draft.getText(field) !== "" &&
+          isInside(model, field.node, id),
+      );
+    return listPath(model, from.node).filter(
+      (node, index) => index === 0 || !(node.isSection || hasOtherText(node)),
+    );
+  }
+
+  /** A single fragment is pasted inline, so a line break at its start or end needs an empty one. */
+  private addLineBreak(copies: CopiedNode[]): CopiedNode[] {
+    const { ranges, rectangle } = this.extent;
+    const isListCopy =
+      copies.length === 1 &&
+      !copies[0]!.label &&
+      ["steps", "list"].includes(getCopiedRole(copies[0]!));
+    const lines = isListCopy ? copies[0]!.children! : copies;
+    const isFragment = (line: CopiedNode) => isPlainText(line) && line.isFragment;
+    if (rectangle || ranges.some(({ field }) => field === "label")) return copies;
+    if (lines.length > 1 || !lines.every(isFragment)) return copies;
+    const createBreak = ({ from, to }: FieldRange): CopiedNode[] =>
+      from < to ? [] : [{ type: lines[0]?.type ?? "para", text: "", isFragment: true }];
+    const children = [...createBreak(ranges[0]!), ...lines, ...createBreak(ranges.at(-1)!)];
+    return isListCopy ? [{ ...copies[0]!, children }] : children;
+  }
+
+  private listIdHolders({ entries }: GridCell): CopiedNode["idHolders"] {
+    if (!this.isCut) return undefined;
+    return entries
+      .map((id) => this.draft.getNode(id))
+      .flatMap((entry) => [entry, ...listChildren(this.draft.model, entry).slice(0, 1)])
+      .filter(hasXmlId)
+      .map(({ id }) => ({ node: id }));
+  }
+
+  private copyBlocks(): CopiedNode[] {
+    const { draft, extent } = this;
     const path = listPath(
       draft.model,
       findCommonAncestor(draft.model, draft.from.node, draft.to.node).id,
@@ -133,6 +194,15 @@ class Copier {
     // Lines from inside one warning or cell are only text.
     const isFrame = holdsText(getRole(root)) && !isItem(root) && !extent.coversBlock(root);
     if (getRole(path[0]!) === "entry") return this.copyNode(path[0]!).flatMap(unwrapNode);
+    // So are the paragraphs of an imported step, from within the first on.
+    const lines = isItem(root) && !copies[0]?.text ? (copies[0]?.children ?? []) : [];
+    const startsInLine = extent.ranges[0]!.from > 0;
+    if (
+      startsInLine &&
+      lines.length > 0 &&
+      lines.every((line) => isPlainText(line) && getCopiedRole(line) === "paragraph")
+    )
+      return unwrapEntry(copies[0]!);
     return isFrame ? copies.flatMap(unwrapNode) : copies;
   }
 
@@ -164,7 +234,7 @@ class Copier {
     };
     if (role === "table") this.addRows(copy, readGrid(model, node));
     if (this.extent.coversBlock(node)) return [{ ...copy, original: { node: node.id } }];
-    if (isListCell(model, node) && node.text === "") return [copy];
+    if (isListCell(model, node) && !copy.isFragment) return [copy];
     if (!label && !copy.text && children.length === 0) return [];
     const holdsOnlyItems =
       isItem(node) && !copy.text && children.every((child) => getCopiedRole(child) === "item");
@@ -242,6 +312,7 @@ class Copier {
       ...first,
       reusedText: entries[0]!.presentation?.reused?.map(formatReused).join("").trim(),
       conditions: readCellConditions(this.draft, table, cell),
+      idHolders: this.listIdHolders(cell),
       isFragment: !this.extent.coversNode(entries[0]!.id),
       attributes: {
         ...copyAttributes(entries[0]!),

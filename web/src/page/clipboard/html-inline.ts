@@ -18,7 +18,7 @@ interface InlineContent {
 /** Returns the non-empty lines of `nodes`, which `br` elements separate. */
 export function parseLines(nodes: ChildNode[]): InlineContent[] {
   const { text, marks } = parseText(nodes);
-  return Array.from(text.matchAll(/(?<![^\n])[^\n]*\S/g), ({ 0: line, index }) => ({
+  return Array.from(text.matchAll(/(?<![^\n])[^\n]*\S\t*/g), ({ 0: line, index }) => ({
     text: line,
     marks: marks
       .filter(({ from, to }) => from < index + line.length && index < to)
@@ -47,7 +47,7 @@ function parseText(nodes: ChildNode[]): InlineContent {
       if (/\S$/.test(text) && /^[\p{L}\p{N}]/u.test(node.data)) text += cleanText(pictureText);
       pictureText = "";
       const from = text.length;
-      const value = cleanText(node.data).replace(/[ \t\n]+/g, " ");
+      const value = collapseWhiteSpace(node);
       text += /^[ \n]?$/.test(text.slice(-1)) ? value.replace(/^ /, "") : value;
       for (const { type, attributes } of inherited) {
         const open = marks.findLast((mark) => mark.attributes === attributes && mark.to === from);
@@ -59,6 +59,18 @@ function parseText(nodes: ChildNode[]): InlineContent {
   const inherited = listInheritedMarkup(nodes[0]?.parentElement);
   for (const node of nodes) addNode(node, inherited);
   return { text, marks: marks.filter((mark) => mark.from < mark.to) };
+}
+
+/** Keeps the line feeds and tabs that the style `white-space` preserves. */
+function collapseWhiteSpace(node: Text): string {
+  let mode = "";
+  for (let element = node.parentElement; element && !mode; element = element.parentElement) {
+    mode = element.style?.getPropertyValue("white-space-collapse") ?? "";
+  }
+  const text = cleanText(node.data);
+  if (mode === "preserve-breaks") return text.replace(/[ \t]+/g, " ").replaceAll("\n ", "\n");
+  if (/^(preserve|break-spaces)$/.test(mode)) return text.replace(/ +/g, " ");
+  return text.replace(/[ \t\n]+/g, " ");
 }
 
 function listInheritedMarkup(element: Element | null | undefined): Markup[] {

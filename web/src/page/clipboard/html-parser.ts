@@ -14,11 +14,13 @@ const ROMAN_NUMERALS = "i ii iii iv v vi vii viii ix x xi xii".split(" ");
 const BLOCK_TAGS =
   "p,div,h1,h2,h3,h4,h5,h6,ul,ol,li,table,pre,blockquote,section,article,dl,dt,dd,hr,details," +
   "summary,figure,figcaption,header,footer,main,nav,aside,address,center,fieldset,legend,[data-block]";
+const SHORT_ROW_NOTICE =
+  "The first pasted row lacked cells, so it was put in the last columns. Check its values.";
 
 /** A block, with the outline level of a heading or the level of a word processor's list item. */
 interface Block extends CopiedNode {
   headingLevel?: number;
-  listItem?: { level: number; number: number | undefined; hasDigits: boolean };
+  listItem?: { level: number; number: number | undefined; hasDigits: boolean; markerType?: string };
 }
 
 export function parseHtml(html: string): CopiedNode[] {
@@ -72,11 +74,18 @@ function parseBlock(element: Element): Block[] {
     element.getAttribute("data-word-list") ?? "",
   )?.[1];
   const marker = element.querySelector("[data-word-list]");
-  if (level && !hasWords(marker?.textContent ?? "")) {
+  // A column of item numbers has paragraphs with nothing but their marker.
+  const isCellNumber =
+    element.closest("td, th") && element.textContent.trim() === marker?.textContent.trim();
+  if (level && !isCellNumber && !hasWords(marker?.textContent ?? "")) {
     const number = parseMarker(marker?.textContent.trim() ?? "");
     const hasDigits = /\d/.test(marker?.textContent ?? "");
+    const letter = /^\W*([a-hj-uw-z])[.)]\s*$/i.exec(marker?.textContent ?? "")?.[1];
+    const markerType = letter && (letter === letter.toLowerCase() ? "a" : "A");
     marker?.remove();
-    return parseLeadingLine(element, { listItem: { level: +level, number, hasDigits } });
+    return parseLeadingLine(element, {
+      listItem: { level: +level, number, hasDigits, markerType },
+    });
   }
   if (element.querySelector(BLOCK_TAGS)) return parseBlocks(element);
   return parseParagraph([element]);
@@ -212,8 +221,9 @@ function nestListItems(blocks: Block[]): Block[] {
     return blocks[next]?.listItem?.level ?? 0;
   };
   const readList = (isNested: boolean): NewNode => {
-    const { level, number } = blocks[index]!.listItem!;
-    const list = createList(number);
+    const { level, number, markerType } = blocks[index]!.listItem!;
+    // Substeps are lettered by their depth.
+    const list = createList(number, isNested ? "" : markerType);
     while (index < blocks.length) {
       const { text, marks, children, listItem } = blocks[index]!;
       const previous = list.children!.at(-1)!;
@@ -263,7 +273,7 @@ function nestSections(blocks: Block[]): CopiedNode[] {
 }
 
 /** Spans become the attributes of a CALS table: `morerows`, and columns named by `colspec` nodes. */
-function parseTable(table: HTMLTableElement): NewNode {
+function parseTable(table: HTMLTableElement): CopiedNode {
   const readEntry = (cell: HTMLTableCellElement) => {
     // A span ends with its group of rows, and 0 means up to there.
     const row = cell.parentElement as HTMLTableRowElement;
@@ -274,8 +284,25 @@ function parseTable(table: HTMLTableElement): NewNode {
     const rowSpan = Math.min(cell.rowSpan || maxSpan, maxSpan);
     return { cell, attributes: { rowspan: String(rowSpan), colspan: String(cell.colSpan) } };
   };
-  const cells = layOutEntries(Array.from(table.rows, (row) => Array.from(row.cells, readEntry)));
-  const rows = Array.from(table.rows, (): NewNode => ({ type: "row", children: [] }));
+  const [firstRow = [], ...otherRows] = Array.from(table.rows, (row) =>
+    Array.from(row.cells, readEntry),
+  );
+  // A browser omits the cells before the start of the selection.
+  const countColumns = (entries: (typeof firstRow)[]) =>
+    layOutEntries(entries).reduce(
+      (count, cell) => Math.max(count, cell.columnIndex + cell.columnSpan),
+      0,
+    );
+  const omittedCount =
+    firstRow.length > 0 ? Math.max(0, countColumns(otherRows) - countColumns([firstRow])) : 0;
+  const cells = layOutEntries([
+    firstRow.map((entry) => ({ ...entry, minColumnIndex: omittedCount })),
+    ...otherRows,
+  ]);
+  const rows = Array.from(table.rows, (): CopiedNode => ({ type: "row", children: [] }));
+  rows[0]!.children!.push(
+    ...Array.from({ length: omittedCount }, () => ({ type: "entry", isFragment: true })),
+  );
   for (const area of cells) {
     const entry = {
       ...parseContainer("entry", area.entry.cell),
@@ -294,5 +321,6 @@ function parseTable(table: HTMLTableElement): NewNode {
   const label = parseLines(table.caption ? [table.caption] : [])
     .map(flattenScripts)
     .join("; ");
-  return { type: "table", label, children: [...columns, ...head, ...rows] };
+  const notice = omittedCount > 0 ? SHORT_ROW_NOTICE : undefined;
+  return { type: "table", label, children: [...columns, ...head, ...rows], notice };
 }

@@ -18,6 +18,7 @@ const INLINED_PROPERTIES = [
   "font-size",
   "font-variant-position",
   "visibility",
+  "white-space-collapse",
   "float",
   "width",
   "min-width",

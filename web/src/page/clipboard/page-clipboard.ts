@@ -88,7 +88,8 @@ export class PageClipboard {
     const isUnsaved = ({ id, runs }: PageNode) =>
       isLocalId(id) || runs.some(({ source }) => isLocalId(source));
     const hasUnsavedOrigin = this.cut?.origins?.some(({ node }) => isLocalId(node));
-    if (!hasUnsavedOrigin && !this.cut?.deleted.some(isUnsaved)) return;
+    const hasUnsavedCaret = isLocalId(this.cut?.nodes[0]?.cutOrigin?.caret.node ?? "");
+    if (!hasUnsavedOrigin && !hasUnsavedCaret && !this.cut?.deleted.some(isUnsaved)) return;
     applyAliases(this.cut, aliases);
     this.setCut(this.cut);
   }
@@ -189,9 +190,10 @@ export class PageClipboard {
     const picture = this.pictures.findSelectedPicture();
     if (picture) return this.copyPicture(event, picture);
     this.editor.runCommandOnShownText((draft) => {
-      if (draft.isCollapsed) return false;
+      if (draft.isCollapsed && !draft.hasUnloadedEnd) return false;
       event.preventDefault();
       event.stopPropagation();
+      if (draft.hasUnloadedEnd) return void draft.requireChosenSelection();
       const { rectangle, ranges } = draft.getExtent();
       const { dom, text } = rectangle
         ? serializeCells(this.editor, draft.model, rectangle.cells)

@@ -11,14 +11,16 @@ import {
   findOmittedEntryType,
   formatSlot,
   hasReusedRow,
+  hasUnloadedRows,
   indexSlots,
   layOutEntries,
   readGrid,
 } from "../model/grid";
 import type { Area, Grid, GridCell } from "../model/grid";
-import { isInside, listChildren } from "../model/page-model";
+import { isInside, isOnPage, listChildren } from "../model/page-model";
 import { hasConditions } from "../model/presentation";
 import { getRole } from "../model/vocabulary";
+import { listEmptiedIdHolders, moveCellIds, UNMOVED_ID_NOTICE } from "./cell-ids";
 import { isPlainText, toNewNode, unwrapEntry, unwrapNode, type CopiedNode } from "./content";
 import { readCellConditions } from "./copy";
 
@@ -55,6 +57,20 @@ export function isOnEmptyCellLine(draft: Draft): boolean {
   );
 }
 
+/** Whether the selection is at an end of a cell's only line, and so divides no text. */
+export function isAtCellEdge(draft: Draft): boolean {
+  const { from, to, model } = draft;
+  const entry = findGridCell(model, from.node)?.cell.entries[0];
+  const isAtEdge = (end: typeof from) =>
+    end.offset === 0 || end.offset === draft.getText(end).length;
+  return (
+    entry !== undefined &&
+    isAtEdge(from) &&
+    isAtEdge(to) &&
+    draft.fields.filter(({ node }) => isInside(model, node, entry)).length === 1
+  );
+}
+
 /** Overwrites the cells from the start of the selection on, and adds rows as needed. */
 export function pasteCells(draft: Draft, rows: CopiedNode[][]): void {
   const { rectangle } = draft.getExtent();
@@ -77,6 +93,9 @@ export function pasteCells(draft: Draft, rows: CopiedNode[][]): void {
   }));
   if (values.length === 0) return;
   draft.refusal = findObstacle(draft, grid, values);
+  const idHolders = new Map(
+    values.map((value) => [value, listEmptiedIdHolders(draft, value.entry)]),
+  );
   if (draft.refusal || !deleteSelection(draft, "replace")) return;
   for (const value of listValuesWithoutCell(grid, values)) {
     const type = findOmittedEntryType(draft.model, grid, value)!;
@@ -84,7 +103,7 @@ export function pasteCells(draft: Draft, rows: CopiedNode[][]): void {
   }
   let last = grid.rows.at(-1)!;
   for (let count = grid.rows.length; count < corner.rowIndex + rows.length; count++) {
-    last = draft.getNode(appendRow(draft, grid.table, last)!.id);
+    last = draft.getNode(appendRow(draft, grid.table, last).id);
   }
   const [slots, caret] = [indexSlots(values), draft.from];
   let hasLostSpan = false;
@@ -105,6 +124,15 @@ export function pasteCells(draft: Draft, rows: CopiedNode[][]): void {
       setCellContent(draft, target, blocks);
     }
   }
+  const targets = indexSlots(readGrid(draft.model, draft.getNode(grid.table.id)).cells);
+  const moves = [...idHolders].flatMap(([value, sources]) => {
+    const target = targets.get(formatSlot(value));
+    return target ? sources.map((source) => ({ source, target })) : [];
+  });
+  moveCellIds(draft, moves);
+  const isOffPage = ({ node }: { node: string }) => !isOnPage(draft.model, node);
+  if (values.some(({ entry }) => entry.idHolders?.some(isOffPage)))
+    draft.refusal ??= UNMOVED_ID_NOTICE;
   if (hasLostSpan) {
     draft.refusal ??= "Merged cells were pasted as single cells. Use Merge right or Merge down.";
   }
@@ -128,10 +156,11 @@ function findObstacle(draft: Draft, grid: Grid, values: PastedValue[]): string |
   if (pasted.columnIndex + pasted.columnSpan > existing.columnSpan) {
     return `Nothing was pasted: ${pasted.columnSpan} columns do not fit from this cell on.`;
   }
-  const { window, children } = draft.getNode(grid.rows.at(-1)!.parent!);
-  const canGrow =
-    grid.table.columns && (!window || window.from + children.length >= window.totalCount);
-  if (pasted.rowIndex + pasted.rowSpan > grid.rows.length && !canGrow) {
+  const lastIndex = pasted.rowIndex + pasted.rowSpan - 1;
+  if (hasUnloadedRows(draft.model, grid, pasted.rowIndex, lastIndex)) {
+    return "Nothing was pasted: that reaches beyond the loaded rows. Paste at most one screen of rows at a time.";
+  }
+  if (lastIndex >= grid.rows.length && !grid.table.columns) {
     return `Nothing was pasted: this table takes at most ${grid.rows.length - pasted.rowIndex} rows here at a time.`;
   }
   if (hasReusedRow(draft.model, grid, pasted)) {

@@ -6,6 +6,7 @@ import type { Draft, Gap } from "../commands/draft";
 import { listFormats, setFormats } from "../commands/format-commands";
 import { isEmpty } from "../commands/joins";
 import { isItem, isList } from "../commands/list-commands";
+import { requireAdjacentBlock, requireLoadedChildren } from "../commands/loaded-range";
 import { insertSections } from "../commands/section-commands";
 import { insertText, moveTailToParagraph } from "../commands/text-commands";
 import { createTextPosition, isSameField, type Position } from "../model/anchors";
@@ -17,16 +18,18 @@ import {
   getReuseId,
   hasXmlId,
   getSiblingId,
-  isInside,
+  listLaterSiblings,
   listPath,
+  omitIds,
   type PageNode,
 } from "../model/page-model";
 import { isListCell, listShownChildren } from "../model/selection";
 import { getFormat, getRole, holdsText, isAdmonition } from "../model/vocabulary";
 import type { LocalNode } from "../sync/intents";
-import { getCopiedRole, isPlainText, toNewNode, unwrapNode } from "./content";
+import { getCopiedRole, isPlainText, toNewNode, unwrapEntry, unwrapNode } from "./content";
 import type { ClipboardContent, CopiedNode } from "./content";
-import { isOnEmptyCellLine, pasteCells, wouldFuseCellValues } from "./paste-cells";
+import { moveCutNode, restoreCut } from "./cut-origin";
+import { isAtCellEdge, isOnEmptyCellLine, pasteCells, wouldFuseCellValues } from "./paste-cells";
 import { flattenScripts } from "./scripts";
 
 /** Replaces the selection. Copies of `cutNodes` move those instead, so references follow. */
@@ -35,17 +38,43 @@ export function pasteContent(
   content: ClipboardContent,
   cutNodes: readonly PageNode[] = [],
 ): void {
-  const { rows, text } = content;
+  const origin = content.nodes[0]?.cutOrigin;
+  if (origin && restoreCut(draft, origin, cutNodes)) return;
+  insertContent(draft, content, cutNodes);
+  if (draft.hasChanges) draft.refusal ??= content.nodes.find(({ notice }) => notice)?.notice;
+}
+
+function insertContent(
+  draft: Draft,
+  content: ClipboardContent,
+  cutNodes: readonly PageNode[],
+): void {
+  const { text } = content;
+  const rows = content.hasParagraphRows && !isAtCellEdge(draft) ? undefined : content.rows;
+  const title = rows && content.nodes[0]?.label;
   const isLabel = draft.from.field === "label";
   if (!isLabel && text && getRole(draft.node) === "listing") return insertText(draft, text);
   const onlyEntry = rows?.length === 1 && rows[0]!.length === 1 ? rows[0]![0] : undefined;
-  const replacesWords = onlyEntry && !draft.isCollapsed && isSameField(draft.from, draft.to);
-  const fillsLine = onlyEntry && isOnEmptyCellLine(draft);
-  if (rows && !replacesWords && !fillsLine && findGridCell(draft.model, draft.from.node))
-    return pasteCells(draft, rows);
-  if (wouldFuseCellValues(draft, content.nodes))
-    return pasteCells(draft, [[{ ...content.nodes[0]!, type: "entry", isFragment: false }]]);
-  const nodes = onlyEntry ? unwrapNode(onlyEntry) : content.nodes;
+  const pastesLine =
+    onlyEntry &&
+    ((!draft.isCollapsed && isSameField(draft.from, draft.to)) ||
+      isOnEmptyCellLine(draft) ||
+      (!!title && unwrapNode(onlyEntry).length === 0));
+  if (rows && !pastesLine && findGridCell(draft.model, draft.from.node)) {
+    pasteCells(draft, rows);
+    if (title && draft.hasChanges)
+      draft.refusal ??= `The cells were pasted without their title “${title}”.`;
+    return;
+  }
+  const values = content.nodes.filter(
+    (node) => !(node.isFragment && isPlainText(node) && !node.text),
+  );
+  if (wouldFuseCellValues(draft, values))
+    return pasteCells(draft, [[{ ...values[0]!, type: "entry", isFragment: false }]]);
+  const nodes =
+    onlyEntry && !(title && content.nodes[0]!.original)
+      ? [...(title ? [{ type: "para", text: title }] : []), ...unwrapEntry(onlyEntry)]
+      : content.nodes;
   if (nodes.length === 0) return;
   if (nodes.length > 1 && isListCell(draft.model, draft.node)) {
     draft.refusal = "Nothing was pasted: a list with columns takes one value at a time.";
@@ -53,11 +82,31 @@ export function pasteContent(
   }
   if (
     nodes.every((node) => isPlainText(node) && !node.original) &&
-    (isLabel || nodes.length === 1)
+    (isLabel || (nodes.length === 1 && !addsCondition(draft, nodes[0]!)))
   ) {
+    if (!isSameField(draft.from, draft.to) && !deleteSelection(draft, "replace")) return;
+    if (isLabel && nodes.some((node) => addsCondition(draft, node))) {
+      draft.refusal = "A title cannot keep the conditions or flags of the pasted text.";
+    }
     return isLabel ? insertText(draft, formatLabel(nodes, text)) : pasteLine(draft, nodes[0]!);
   }
+  if (!requireAdjacentBlock(draft, -1) || !requireLoadedChildren(draft)) return;
   if (deleteSelection(draft, "replace")) new BlockPaster(draft, cutNodes).pasteNodes(nodes);
+}
+
+/** Whether `line` is whole, and has a condition that does not apply at the caret. */
+function addsCondition(draft: Draft, line: CopiedNode): boolean {
+  return !line.isFragment && Object.keys(omitInherited(draft, line, draft.from.node)).length > 0;
+}
+
+/** Returns the conditions of `block` that `parent` and its ancestors do not have. */
+function omitInherited(draft: Draft, block: CopiedNode, parent: NodeId): Attributes {
+  const path = listPath(draft.model, parent);
+  return Object.fromEntries(
+    Object.entries(block.conditions ?? {}).filter(
+      ([name, value]) => !path.some(({ attributes }) => attributes[name] === value),
+    ),
+  );
 }
 
 /** A label has no marks. The `plainText` from a page has the words that its markup generates. */
@@ -145,11 +194,25 @@ class BlockPaster {
     const inherited = item && readConditions(listPath(draft.model, item.parent!));
     let blocks = item ? convertToItems(copies, item.type, inherited) : wrapItems(copies);
     const [first] = blocks;
+    const isCopied = ({ original, type }: CopiedNode) =>
+      (this.cutNodes.get(original?.node ?? "")?.type ?? type) !== type;
+    const isReferable = ({ original }: CopiedNode) => {
+      const node = this.cutNodes.get(original!.node)!;
+      return hasXmlId(node) || getRole(node) === "item";
+    };
+    if (blocks.filter(isCopied).some(isReferable)) {
+      draft.refusal =
+        "This list has another kind of item, so the cut text was copied: its history and the references to it stay with the deleted original.";
+    }
     const reuseId = isLine(draft.node) && getReuseId(draft.node);
     // An emptied line that others refer to takes the first pasted line, and so keeps its id.
     const keepsLine =
       (hasXmlId(draft.node) || !!reuseId) && first && !first.conditions && !this.findCutNode(first);
-    const fillsFrame = !draft.node.text && (isLine(draft.node) ? keepsLine : !first?.original);
+    const fillsFrame =
+      !draft.node.text &&
+      (isLine(draft.node)
+        ? keepsLine
+        : !first?.original && !(first && addsCondition(draft, first)));
     const isSameItem =
       item?.id === draft.node.id &&
       first?.type === item.type &&
@@ -215,8 +278,26 @@ class BlockPaster {
         tail: isDirect && isLine(node) ? node.id : undefined,
       };
     }
+    if (hasTail && !isDirect && item?.id === node.parent && this.canSplitItem(item)) {
+      return { gap: { parent, after: block.id }, tail: this.splitItem(item) };
+    }
     const canSplit = hasTail && isDirect && isLine(node) && node.state === "live";
     return { gap: { parent, after: block.id }, tail: canSplit ? draft.splitText(from) : undefined };
+  }
+
+  private canSplitItem(item: PageNode): boolean {
+    const { model, node } = this.draft;
+    const moved = [node, ...listLaterSiblings(model, node)];
+    return !item.window && moved.every(({ state }) => state === "live");
+  }
+
+  /** Moves what follows the caret in an imported `item` to a new one, and returns the tail. */
+  private splitItem({ id, parent, type, attributes }: PageNode): NodeId {
+    const { draft } = this;
+    const tail = draft.splitText(draft.from);
+    const next = draft.insertNode(parent!, id, { type, attributes: omitIds(attributes) });
+    draft.moveNodesForward(listLaterSiblings(draft.model, draft.node), next.id, null);
+    return tail;
   }
 
   /** Puts the caret at the end of `blocks`, and returns the gap after them. */
@@ -231,9 +312,8 @@ class BlockPaster {
   private insertBlock({ parent, after }: Gap, block: CopiedNode): NodeId {
     const cutNode = this.findCutNode(block);
     if (cutNode) {
-      const operation = { op: "move", node: cutNode.id, parent, after } as const;
-      this.draft.addChange({ kind: "operation", operation, subtree: this.listCutSubtree(cutNode) });
-      this.draft.addMissingAttributes(cutNode, block.conditions);
+      moveCutNode(this.draft, this.cutNodes, { node: cutNode.id, parent, after });
+      this.draft.addMissingAttributes(cutNode, omitInherited(this.draft, block, parent));
       return cutNode.id;
     }
     const movesChildren =
@@ -283,13 +363,6 @@ class BlockPaster {
 
   private holdsCutNode({ children = [] }: CopiedNode): boolean {
     return children.some((child) => this.findCutNode(child) || this.holdsCutNode(child));
-  }
-
-  private listCutSubtree(root: PageNode): PageNode[] {
-    const model = { ...this.draft.model, nodes: this.cutNodes };
-    return structuredClone(
-      [...this.cutNodes.values()].filter(({ id }) => isInside(model, id, root.id)),
-    );
   }
 
   private findEnd(node: PageNode): Position | undefined {

@@ -11,11 +11,13 @@ import {
   listPath,
 } from "../model/page-model";
 import type { PageNode } from "../model/page-model";
+import { isListCell } from "../model/selection";
 import { getRole } from "../model/vocabulary";
 import type { LocalNode } from "../sync/intents";
 import { describeDeletion } from "./delete-selection";
 import type { Command, Draft } from "./draft";
 import { isEmpty } from "./joins";
+import { requireLoadedSelection, requireSibling } from "./loaded-range";
 
 export const PARAGRAPH: NewNode = { type: "para" };
 
@@ -74,8 +76,15 @@ export const appendParagraph: Command = (draft) => {
 export function moveBlocks(draft: Draft, direction: -1 | 1): void {
   const blocks = listSelectedBlocks(draft);
   const edge = blocks.at(direction < 0 ? 0 : -1);
-  const neighbour = edge && getSibling(draft.model, edge, direction);
+  // An upward move names the sibling before the neighbour. A row span ends with the window.
+  const distance = edge && (direction < 0 || getRole(edge) === "row") ? 2 : 1;
+  if (!edge || !requireSibling(draft, edge, distance * direction)) return;
+  const neighbour = getSibling(draft.model, edge, direction);
   if (!neighbour || neighbour.isSection || ["rows", "hidden"].includes(getRole(neighbour))) return;
+  if ([...blocks, neighbour].some((block) => isListCell(draft.model, block))) {
+    draft.refusal = "Nothing was moved: values would change their columns.";
+    return;
+  }
   // The heading row of a DITA table is a sibling of the other rows, with its own type.
   if (
     getRole(edge) === "row" &&
@@ -115,10 +124,13 @@ export function deleteBlock(draft: Draft, block: PageNode): void {
 /** Returns the siblings from the block at the start of the selection to that at its end. */
 export function listSelectedBlocks(draft: Draft): PageNode[] {
   const { model } = draft;
+  if (!draft.requireChosenSelection()) return [];
+  deselectLineBreak(draft);
   const [first, last] = [findBlock(draft, draft.from.node), findBlock(draft, draft.to.node)];
-  if (!first || !last || !draft.requireChosenSelection()) return [];
+  if (!first || !last) return [];
   const common = findCommonAncestor(model, first.id, last.id);
   if (common === first || common === last) return [common];
+  if (!requireLoadedSelection(draft, common)) return [];
   const children = listChildren(model, common);
   const [start, end] = [first, last].map((block) =>
     children.findIndex(({ id }) => isInside(model, block.id, id)),
@@ -127,10 +139,20 @@ export function listSelectedBlocks(draft: Draft): PageNode[] {
   return blocks.some((block) => block.isSection || getRole(block) === "rows") ? [] : blocks;
 }
 
+/** Shortens a selection that ends at the start of a line, which is then no part of a move. */
+function deselectLineBreak(draft: Draft): void {
+  const { from, to } = draft;
+  const { ranges, rectangle } = draft.getExtent();
+  if (to.offset > 0 || draft.getText(to) === "" || rectangle || ranges.length < 2) return;
+  draft.setCaret(draft.getEnd(ranges.at(-2)!));
+  draft.from = from;
+}
+
 /** Returns the innermost paragraph, step, note or row around `id`. */
 export function findBlock(draft: Draft, id: NodeId): PageNode | undefined {
   const path = listPath(draft.model, id).filter((node) => getRole(node) !== "entry");
   const [block, parent] = path;
+  if (block?.type === "seg") return parent;
   // An imported step or cell holds its text in a first paragraph, which stands for it.
   const isLeading =
     block &&

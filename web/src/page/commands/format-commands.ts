@@ -5,6 +5,7 @@ import type { PageNode } from "../model/page-model";
 import type { FieldRange } from "../model/selection";
 import { FORMATS, getFormat, type Format } from "../model/vocabulary";
 import type { Draft } from "./draft";
+import { requireLoadedSelection } from "./loaded-range";
 
 /** Applying a key removes its value. */
 const EXCLUDED_FORMATS: Partial<Record<Format, Format>> = {
@@ -23,6 +24,7 @@ export function listFormats(node: PageNode, from: Position, isCollapsed: boolean
 
 /** Removes `format` if the whole selection has it, and otherwise applies it. */
 export function toggleFormat(draft: Draft, format: Format): void {
+  if (!requireLoadedSelection(draft)) return;
   const ranges = draft
     .getExtent()
     .ranges.filter(({ field, from, to }) => field === "text" && from < to);

@@ -11,6 +11,7 @@ import {
 import { getRole } from "../model/vocabulary";
 import { listSelectedBlocks } from "./block-commands";
 import type { Draft } from "./draft";
+import { requireSibling } from "./loaded-range";
 
 /** These hold their substeps directly. Any other item needs a list around them. */
 const SELF_NESTING_TYPES = new Set(["step", "proceduralStep"]);
@@ -26,7 +27,7 @@ export function isList(node: PageNode | undefined): boolean {
 /** Makes the selected items the last children of the item before them. */
 export function indentItems(draft: Draft): void {
   const items = listSelectedItems(draft);
-  if (!items[0]) return;
+  if (!items[0] || !requireSibling(draft, items[0], -1)) return;
   const previous = getSibling(draft.model, items[0], -1);
   if (!previous || !isItem(previous)) {
     draft.refusal = "There is no step or item directly above this one to indent it under.";

@@ -21,6 +21,7 @@ import type { Cell, PageModel, PageNode } from "../model/page-model";
 import { getRole } from "../model/vocabulary";
 import type { LocalNode, TableCommand } from "../sync/intents";
 import type { Command, Draft } from "./draft";
+import { requireLoadedSelection, requireRows } from "./loaded-range";
 
 export interface CellLocation {
   table: PageNode;
@@ -43,6 +44,8 @@ export function moveToNextCell(draft: Draft, direction: -1 | 1): boolean {
   if (!grid) return false;
   const cells = grid.cells.filter((other) => isEditable(draft.model, grid, other));
   const next = cells[cells.indexOf(cell!) + direction];
+  const rowIndex = next?.rowIndex ?? (direction < 0 ? -1 : grid.rows.length);
+  if (!requireRows(draft, grid, cell!.rowIndex, rowIndex)) return true;
   if (next) selectCell(draft, next);
   else if (direction > 0) moveToNewRow(draft, grid, 0);
   return true;
@@ -80,6 +83,7 @@ export const moveToCellBelow: Command = (draft) => {
         columnIndex <= cell.columnIndex &&
         cell.columnIndex < columnIndex + columnSpan,
     );
+  if (!requireRows(draft, grid, cell.rowIndex, below?.rowIndex ?? grid.rows.length)) return;
   if (below) selectCell(draft, below);
   else moveToNewRow(draft, grid, cell.columnIndex);
 };
@@ -95,7 +99,11 @@ export function findVerticalTarget(
   if (!location || (next && findCell(draft.model, next.node)?.cell === location.cell))
     return undefined;
   const cell = findCellInColumn(draft, location, direction);
-  return cell && findCellEnd(draft, cell);
+  if (!cell) return undefined;
+  const grid = readGrid(draft.model, location.table);
+  const findRowIndex = (other: Cell) => grid.rows.findIndex(({ cells }) => cells?.includes(other));
+  const isLoaded = requireRows(draft, grid, findRowIndex(location.cell), findRowIndex(cell));
+  return isLoaded ? findCellEnd(draft, cell) : head;
 }
 
 /** Selects the content of `cell`, so that a new value replaces the old one. */
@@ -105,11 +113,9 @@ function selectCell(draft: Draft, cell: Cell): void {
   if (first) draft.from = { node: first.node, field: first.field, offset: 0 };
 }
 
-/** Adds a last row after `row`; returns undefined if the table goes on outside the page. */
-export function appendRow(draft: Draft, table: PageNode, row: PageNode): LocalNode | undefined {
+/** Adds a row after `row`, which must be the last of the whole table. */
+export function appendRow(draft: Draft, table: PageNode, row: PageNode): LocalNode {
   const group = getParent(draft.model, row)!;
-  const { window, children } = group;
-  if (window && window.from + children.length < window.totalCount) return undefined;
   if (!table.columns) {
     const content = { type: row.type, children: createSimpleEntries(draft, table) };
     return draft.insertNode(group.id, row.id, content);
@@ -241,6 +247,7 @@ function deleteLines(draft: Draft, name: "deleteRow" | "deleteColumn", entry: No
   const others = grid.cells.filter((other) => !lines.has(other[axis]));
   if (others.length === 0) draft.refusal = "That would leave no cell. Use Delete table.";
   if (draft.refusal || !draft.requireChosenSelection()) return;
+  if (name === "deleteRow" && !requireLoadedSelection(draft)) return;
   // The caret leaves first, or the page would report that its cell was deleted.
   const aligned = others.filter((other) => other[crossAxis] === cell[crossAxis]);
   draft.setCaret(
@@ -261,8 +268,7 @@ function deleteLines(draft: Draft, name: "deleteRow" | "deleteColumn", entry: No
 
 function moveToNewRow(draft: Draft, { table, rows }: Grid, columnIndex: number): void {
   const row = appendRow(draft, table, rows.at(-1)!);
-  if (row) draft.setCaret(createTextPosition(row.children[columnIndex]!.id, 0));
-  else draft.needsLaterRows = true;
+  draft.setCaret(createTextPosition(row.children[columnIndex]!.id, 0));
 }
 
 /** Returns the entries for a new row of a table that is not in the CALS model. */

@@ -1,6 +1,12 @@
 /** A table as cells with coordinates. Selecting, copying and pasting go by these, not by order. */
 import type { Attributes, NodeId } from "../../api/types";
-import { listChildren, listPath, type PageModel, type PageNode } from "./page-model";
+import {
+  isSiblingUnloaded,
+  listChildren,
+  listPath,
+  type PageModel,
+  type PageNode,
+} from "./page-model";
 import { getRole } from "./vocabulary";
 
 /** A rectangle of slots. */
@@ -51,6 +57,26 @@ export function readGrid(model: PageModel, table: PageNode): Grid {
     ? rows.flatMap(({ cells = [] }, rowIndex) => cells.map((cell) => ({ ...cell, rowIndex })))
     : layOutRows(model, table, rows);
   return { table, rows, cells };
+}
+
+/**
+ * Whether the table has rows between the indexes `first` and `last` of `rows` that are not on the
+ * page. The indexes -1 and `rows.length` stand for the table's edges.
+ */
+export function hasUnloadedRows(
+  model: PageModel,
+  { table, rows }: Grid,
+  first: number,
+  last: number,
+): boolean {
+  const isAtGap = (row: PageNode, direction: -1 | 1) =>
+    isSiblingUnloaded(model, row, direction) ||
+    (row.parent !== table.id && isSiblingUnloaded(model, model.nodes.get(row.parent!)!, direction));
+  return rows.some(
+    (row, index) =>
+      (first <= index && index < last && isAtGap(row, 1)) ||
+      (first < index && index <= last && isAtGap(row, -1)),
+  );
 }
 
 /** Returns whether `area` has a row whose cells are written elsewhere, and shown by reference. */

@@ -47,6 +47,8 @@ export interface PageNode extends NodeContent {
   isCollapsed?: boolean;
   /** Present if `children` is part of a longer list. */
   window?: { from: number; totalCount: number };
+  /** Whether children follow the window. Unsaved changes of `children` do not affect it. */
+  hasLaterChildren?: boolean;
   columns?: Column[];
   cells?: Cell[];
   missing?: (Summary & { after: NodeId | null })[];
@@ -80,6 +82,10 @@ const PLACEHOLDER_SEPARATOR = "|";
 export function createModel(reply: PageReply): PageModel {
   const nodes = new Map<NodeId, PageNode>();
   for (const node of reply.nodes) nodes.set(node.id, { marks: [], children: [], ...node });
+  for (const node of nodes.values()) {
+    const { window, children } = node;
+    if (window) node.hasLaterChildren = window.from + children.length < window.totalCount;
+  }
   for (const presentation of reply.presentations ?? []) {
     const node = nodes.get(presentation.node)!;
     node.presentation = presentation;
@@ -206,10 +212,17 @@ export function findTable(model: PageModel, id: NodeId): PageNode | undefined {
   return listPath(model, id).find((node) => node.columns);
 }
 
-/** Returns the id of the sibling at `distance` from `node`, or null if there is none. */
+/** Returns the id of the sibling at `distance` from `node`, or null if the page has none. */
 export function getSiblingId(model: PageModel, node: PageNode, distance: number): NodeId | null {
   const siblings = getParent(model, node)?.children ?? [];
   return siblings[siblings.indexOf(node.id) + distance] ?? null;
+}
+
+/** Whether the position at `distance` from `node` is outside its parent's window. */
+export function isSiblingUnloaded(model: PageModel, node: PageNode, distance: number): boolean {
+  const parent = getParent(model, node);
+  if (!parent?.window || getSiblingId(model, node, distance) !== null) return false;
+  return distance < 0 ? parent.window.from > 0 : !!parent.hasLaterChildren;
 }
 
 export function getSibling(

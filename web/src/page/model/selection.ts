@@ -96,12 +96,11 @@ export class SelectionExtent {
     const { model, coverage } = this;
     return [...coverage.keys()]
       .map((id) => model.nodes.get(id)!)
-      .filter(({ window, children }) => {
+      .filter(({ window, children, hasLaterChildren }) => {
         if (!window) return false;
-        const hasMore = window.from + children.length < window.totalCount;
         return (
           (window.from > 0 && coverage.has(children[0]!)) ||
-          (hasMore && coverage.has(children.at(-1)!))
+          (hasLaterChildren && coverage.has(children.at(-1)!))
         );
       });
   }
@@ -131,7 +130,7 @@ export class SelectionExtent {
       if (window && window.from > 0) parts.push(isBetween);
       const children = listShownChildren(model, node);
       parts.push(...children.flatMap(visitNode));
-      if (window && window.from + children.length < window.totalCount) parts.push(isBetween);
+      if (node.hasLaterChildren) parts.push(isBetween);
       if (parts.length === 0) parts.push(isBetween);
       if (entries.has(node.id)) isBetween = false;
       const isWhole = parts.every(Boolean);
@@ -159,7 +158,7 @@ export function isGridPart(node: PageNode): boolean {
 /** Whether the index of `node` among its siblings gives its column in a DocBook list. */
 export function isListCell(model: PageModel, { type, parent }: PageNode): boolean {
   const columnCount = Number(model.nodes.get(parent ?? "")?.attributes.columns);
-  return type === "seg" || (type === "member" && columnCount > 1);
+  return type === "seg" || type === "segtitle" || (type === "member" && columnCount > 1);
 }
 
 /** Returns the children in the order of the page, which for a row is that of its columns. */

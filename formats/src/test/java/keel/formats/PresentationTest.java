@@ -58,6 +58,9 @@ class PresentationTest {
       <menuchoice><guimenu>Edit</guimenu><guimenuitem>Preferences</guimenuitem></menuchoice> | Edit > Preferences
       <menuchoice> <guimenu>Edit</guimenu> <guimenuitem>P<accel>r</accel>int</guimenuitem></menuchoice> | Edit > Print
       <keycombo><keycap function='control'/><keycap>C</keycap></keycombo> | Control+C
+      <keycombo><emphasis role='bold'><keycap>F1</keycap></emphasis><keycap>2</keycap></keycombo> | F1+2
+      <keycombo><emphasis><keycap>F1</keycap><keycap>2</keycap></emphasis><subscript><keycap>3</keycap></subscript></keycombo> | F1+2+3
+      <simplelist type='inline'><member>12</member><member>14</member></simplelist> | 12, 14
       <personname><firstname>Ada</firstname><surname>Berg</surname></personname> says <quote>stop</quote> | Ada Berg says “stop”
       Two <acronym>PLC</acronym>s, 5 m<superscript>2</superscript>, <emphasis>4</emphasis><emphasis role='bold'>5</emphasis> | Two PLCs, 5 m2, 45
       From <low>20</low><high>2</high> to<limit unit='bar' margin='0.5'>7</limit>. | From 20 2 to 7 bar [margin: 0.5].

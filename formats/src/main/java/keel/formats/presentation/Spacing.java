@@ -26,6 +26,9 @@ final class Spacing {
   private static final Set<String> FORMAT_STYLES =
       Set.of("bold", "italic", "code", "subscript", "superscript", "underline");
 
+  /** The formats that change no space around them. */
+  private static final Set<String> EMPHASIS_STYLES = Set.of("bold", "italic", "underline");
+
   private enum Gap {
     NONE,
     /** A space, if letters or digits would otherwise touch. */
@@ -44,6 +47,9 @@ final class Spacing {
 
   private char lastCharacter = ' ';
   private Gap gap = Gap.NONE;
+
+  /** Whether a script or code has started or ended since the last element ended. */
+  private boolean isAttached;
 
   Spacing(PresentedText text, List<Mark> marks, Vocabulary vocabulary) {
     this.text = text;
@@ -79,7 +85,10 @@ final class Spacing {
         addWords(span.generated().after());
         separateWords(index);
         openIndexes.remove(index);
-        previousIndex = span.isPrinted() ? index : previousIndex;
+        if (span.isPrinted() && !isFormat(index)) {
+          previousIndex = index;
+          isAttached = false;
+        }
       } else {
         output = isAdjacent && last.isStart() ? output : befores[index];
         if (span.isPrinted()) {
@@ -88,10 +97,13 @@ final class Spacing {
                   ? new Mark(0, 0, root.type(), root.attributes())
                   : marks.get(openIndexes.getFirst());
           startElement(index, previousIndex, parent);
-          previousIndex = -1;
+          previousIndex = isFormat(index) ? previousIndex : -1;
         }
-        openIndexes.push(index);
+        if (!isFormat(index)) {
+          openIndexes.push(index);
+        }
       }
+      isAttached |= isFormat(index) && !EMPHASIS_STYLES.contains(span.style());
       last = boundary;
     }
     passText(text.source().substring(last.offset()));
@@ -111,6 +123,7 @@ final class Spacing {
       if (!hasFormat && separator != null) {
         addWords(separator);
       } else if (!hasFormat
+          && !isAttached
           && (isField(previousIndex) || isField(index))
           && !isDecimalSign(marks.get(previousIndex))) {
         gap = Gap.ALWAYS;
@@ -121,6 +134,15 @@ final class Spacing {
     if (span.content() != null) {
       passText(span.content().formatPrinted());
     }
+  }
+
+  /**
+   * Returns whether the span at {@code index} only formats source text. It can start and end
+   * anywhere, so it is neither the parent nor the neighbour of an element.
+   */
+  private boolean isFormat(int index) {
+    PresentedText.Span span = text.spans().get(index);
+    return FORMAT_STYLES.contains(span.style()) && span.content() == null;
   }
 
   /** Equation editors write 1,5 as two numbers and an operator. */

@@ -26,6 +26,9 @@ final class PageView extends CachingView {
   /** The most rows that a window is extended by, to reach the start of a row span. */
   private static final int MAX_EXTENSION_COUNT = 1000;
 
+  /** The rows of CALS and HTML tables, whose cells can span several of them. */
+  private static final Set<String> ROW_TYPES = Set.of("row", "tr");
+
   final TextProvenance composition = new TextProvenance(this);
 
   private final Map<Id, Integer> requestedStarts;
@@ -158,11 +161,20 @@ final class PageView extends CachingView {
     return lowestIndex;
   }
 
+  /** An HTML cell counts once for each of its columns. */
   private int countEntries(Id row) {
-    return super.getChildren(row).size();
+    List<Id> entries = super.getChildren(row);
+    return getType(row).equals("tr")
+        ? entries.stream().mapToInt(this::getColumnSpan).sum()
+        : entries.size();
+  }
+
+  private int getColumnSpan(Id cell) {
+    String span = getNode(cell).attributes().getOrDefault("colspan", "").strip();
+    return span.matches("[1-9]\\d{0,2}") ? Integer.parseInt(span) : 1;
   }
 
   private boolean isRow(Id id) {
-    return getNode(id).type().equals("row");
+    return ROW_TYPES.contains(getNode(id).type());
   }
 }
