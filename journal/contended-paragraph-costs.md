@@ -25,6 +25,9 @@ All times here are single runs on a machine with 32 cores and a load average of 
 | Derive only the versions of a page | That paragraph's history, 1,000 versions | 24 CPU s | 10.4 |
 | End a page at about 2 s of merges | The history of the 2,695 sides | 94 CPU s for 1,000 versions | 7.6 for a shorter page |
 
+With all changes, 32 peers on 6 cores converged 41 s after 11,374 edits of one paragraph, with 6.2 CPU seconds each (one run). Before the hash waited for a
+catch-up and records were shared, one run missed the limit of 10 CPU seconds after 16,992 edits. The busy machine set the number of edits, so the runs are not alike.
+
 No text changes. Two builds gave the same edits, states, conflicts, sides and versions for seeded histories of each `ContendedHistory.Shape`, and the same
 edits and views for the workloads of the intention checker. The sides, exports and whole history pages in the table had the bytes of 0.4.0.
 

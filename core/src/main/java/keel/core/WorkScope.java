@@ -1,6 +1,5 @@
 package keel.core;
 
-import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +21,7 @@ public final class WorkScope {
     this.mergeWorkLimit = mergeWorkLimit;
   }
 
-  /** Throws {@link CancellationException} soon after {@code isCancelled} has become true. */
+  /** Throws {@link ReadCancelledException} soon after {@code isCancelled} has become true. */
   public static <T extends @Nullable Object> T callCancellable(
       BooleanSupplier isCancelled, Supplier<T> task) {
     return new WorkScope(isCancelled, Long.MAX_VALUE).callTask(task);
@@ -51,7 +50,7 @@ public final class WorkScope {
 
   public static void checkCancellation() {
     if (CURRENT.isBound() && CURRENT.get().isCancelled.getAsBoolean()) {
-      throw new CancellationException("the result of this read is no longer needed");
+      throw new ReadCancelledException();
     }
   }
 

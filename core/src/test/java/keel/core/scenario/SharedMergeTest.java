@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import java.util.HashMap;
 import java.util.List;
-import java.util.concurrent.CancellationException;
 import keel.core.Edit;
 import keel.core.MergeLimitException;
+import keel.core.ReadCancelledException;
 import keel.core.WorkScope;
 import keel.core.scenario.ContendedHistory.Shape;
 import org.junit.jupiter.api.Test;
@@ -57,7 +57,7 @@ class SharedMergeTest {
   void cancelledReadEnds() {
     Peer hub = new ContendedHistory(Shape.TOKENS, 2, 1).addConcurrentRounds(1, 2).hub;
     assertThatThrownBy(() -> WorkScope.callCancellable(() -> true, () -> hub.getText("p")))
-        .isInstanceOf(CancellationException.class);
+        .isInstanceOf(ReadCancelledException.class);
     assertThat(hub.getText("p")).contains("valve");
   }
 

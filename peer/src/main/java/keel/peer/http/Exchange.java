@@ -27,7 +27,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.StringJoiner;
-import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
@@ -35,6 +34,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import keel.core.Id;
 import keel.core.MergeLimitException;
+import keel.core.ReadCancelledException;
 import keel.core.WorkScope;
 import keel.core.document.Document;
 import keel.formats.json.Json;
@@ -203,7 +203,7 @@ public final class Exchange {
     } catch (MergeLimitException e) {
       return e;
     } catch (IOException | RuntimeException | OutOfMemoryError | StackOverflowError e) {
-      if (!(isAbandoned && e instanceof CancellationException)) {
+      if (!(isAbandoned && e instanceof ReadCancelledException)) {
         sendError(e);
       }
     }

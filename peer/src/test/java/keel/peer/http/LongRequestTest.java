@@ -14,7 +14,6 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -22,6 +21,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import keel.core.Id;
 import keel.core.MergeLimitException;
+import keel.core.ReadCancelledException;
 import keel.core.WorkScope;
 import keel.core.document.Document;
 import org.junit.jupiter.api.AfterEach;
@@ -59,7 +59,7 @@ class LongRequestTest {
               WorkScope.checkCancellation();
               Thread.onSpinWait();
             }
-          } catch (CancellationException e) {
+          } catch (ReadCancelledException e) {
             cancelled.complete(null);
             throw e;
           }
