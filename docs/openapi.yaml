@@ -1364,7 +1364,7 @@ components:
       schema: { type: string }
     Cursor: { name: cursor, in: query, description: The previous page's next, schema: { type: string } }
     Limit: { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 10000, default: 1000 } }
-    By: { name: by, in: query, description: Selects by the author's name in any case, schema: { type: string } }
+    By: { name: by, in: query, description: "Selects by the author's name in any case, or by the present name of a verified author", schema: { type: string } }
     Subtree: { name: node, in: query, description: Selects this node's subtree, schema: { type: string } }
     Release: { name: release, in: query, description: Read the release with this name or id, schema: { type: string } }
     AsOf:

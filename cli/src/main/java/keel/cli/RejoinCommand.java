@@ -31,9 +31,12 @@ final class RejoinCommand implements Callable<Integer> {
                         || device.status() == Device.Status.LINKED)) {
       throw new IOException(data.directory + " knows no other peer to fetch the manual from");
     }
-    if (Manuals.readExclusion(data.directory) == Exclusion.REVOKED) {
+    Exclusion exclusion = Manuals.readExclusion(data.directory);
+    if (exclusion != null) {
       throw new IOException(
-          data.directory + " has been revoked, so no member would send it the manual");
+          data.directory
+              + (exclusion == Exclusion.REVOKED ? " has been revoked" : " needs a new invitation")
+              + ", so no member would send it the manual");
     }
     directory.prepareRejoin(StateReader.createReadOnly(data.directory)::discardStates);
     System.out.println(

@@ -209,7 +209,7 @@ public final class Manuals {
   public static String createInvitation(Path dataDirectory) throws IOException {
     DataDirectory directory = new DataDirectory(dataDirectory);
     Manifest manifest = directory.requireManifest();
-    StoredAccess.requireNotRevoked(directory, findOwnId(dataDirectory));
+    StoredAccess.requireNotRefused(directory, findOwnId(dataDirectory));
     LastRun lastRun = LastRun.read(directory);
     return encodeInvitation(
         manifest.manualId(),

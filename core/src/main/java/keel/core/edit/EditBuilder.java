@@ -251,7 +251,13 @@ public final class EditBuilder {
         Node node = getActiveNode(restore.node());
         List<Id> restoredEntries =
             new MergedCells(edit, workspace.view()).listRestoredEntries(node);
-        moves.restoreInHost(node, () -> moves.restoreNode(node));
+        // A node whose parent is joined too gets another parent, from which it could not rejoin.
+        if (Joins.isJoined(edit.nodes, node)
+            && !Joins.isJoined(edit.nodes, edit.nodes.getOwner(node.placement))) {
+          separateText(node);
+        } else {
+          moves.restoreInHost(node, () -> moves.restoreNode(node));
+        }
         moves.confirmPosition(node);
         restoreSpanRows(restoredEntries);
       }

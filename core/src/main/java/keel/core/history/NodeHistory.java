@@ -1,6 +1,7 @@
 package keel.core.history;
 
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
@@ -28,8 +29,11 @@ import keel.core.state.Node;
 import keel.core.state.NodeSource;
 import keel.core.state.PackedIds;
 import keel.core.state.SiteTable;
+import keel.core.text.Marks;
+import keel.core.text.Words;
 import keel.core.tree.Candidates;
 import keel.core.tree.Joins;
+import keel.core.tree.TextSlice;
 import org.jspecify.annotations.Nullable;
 
 /** Rebuilds the versions of one node by a {@link NodeReplay}. Used by one thread at a time. */
@@ -116,7 +120,8 @@ public final class NodeHistory {
     NodeText shown = NodeText.of(replayed, node);
     String label =
         findWrittenValues(node, EntryKind.LABEL, edit).getOrDefault("", NodeViews.getLabel(node));
-    TextConflict.Version authored = findAuthoredText(shown, edit);
+    List<TextSlice> slices = new ArrayList<>(shown.listSlices());
+    TextConflict.Version authored = findAuthoredText(shown, edit, slices);
     String text = authored.text();
     Map<String, String> attributes = new TreeMap<>(NodeViews.getAttributes(node));
     attributes.putAll(findWrittenValues(node, EntryKind.ATTRIBUTE, edit));
@@ -163,7 +168,7 @@ public final class NodeHistory {
             text,
             attributes,
             marks,
-            shown.listSlices().stream()
+            slices.stream()
                 .map(
                     slice ->
                         new NodeVersion.Source(slice.family().id, slice.range(), slice.getText()))
@@ -191,7 +196,8 @@ public final class NodeHistory {
       Node host = replayed.findNode(Joins.findHost(replayed, owner));
       if (host != null && owner != currentNode.id && host.id != currentNode.id) {
         Id id = sites.unpack(host.id);
-        TextConflict.Version authored = findAuthoredText(NodeText.of(replayed, host), edit);
+        TextConflict.Version authored =
+            findAuthoredText(NodeText.of(replayed, host), edit, new ArrayList<>());
         boolean isNew = id.site() == edit.site() && id.counter() >= edit.firstCounter();
         otherVersions.put(
             id,
@@ -211,7 +217,8 @@ public final class NodeHistory {
     }
   }
 
-  private TextConflict.Version findAuthoredText(NodeText shown, Edit edit) {
+  /** Adds to {@code slices} those of the later paragraphs that the author had in this one. */
+  private TextConflict.Version findAuthoredText(NodeText shown, Edit edit, List<TextSlice> slices) {
     TextConflict.Version authored =
         new TextConflict.Version(
             sites.pack(edit.getId()), shown.getCharacters(), shown.getMarks(sites));
@@ -226,7 +233,7 @@ public final class NodeHistory {
         if (change.site() == edit.site()
             && change.counter() >= edit.firstCounter()
             && !side.text().equals(conflict.shownText())) {
-          authored = authored.replaceSpan(conflict.spans().getFirst(), side);
+          authored = replaceSpans(authored, conflict.spans(), side, slices);
           break;
         }
       }
@@ -252,6 +259,33 @@ public final class NodeHistory {
       }
     }
     return false;
+  }
+
+  /** The {@code spans} are in several paragraphs if a concurrent split lies inside {@code side}. */
+  private TextConflict.Version replaceSpans(
+      TextConflict.Version text,
+      List<TextConflict.Span> spans,
+      TextConflict.Version side,
+      List<TextSlice> slices) {
+    TextConflict.Version result = text.replaceSpan(spans.getFirst(), side);
+    if (spans.size() == 1 || side.text().indexOf(Words.PARAGRAPH_BREAK) >= 0) {
+      return result;
+    }
+    spans.stream()
+        .skip(1)
+        .forEach(
+            span ->
+                slices.addAll(NodeText.of(replayed, replayed.getNode(span.host())).listSlices()));
+    NodeText last = NodeText.of(replayed, replayed.getNode(spans.getLast().host()));
+    int from = spans.getLast().to();
+    int to = last.getCharacters().length();
+    int end = result.text().length();
+    return result.replaceSpan(
+        new TextConflict.Span(spans.getFirst().host(), end, end),
+        new TextConflict.Version(
+            side.author(),
+            last.getCharacters().substring(from),
+            Marks.sliceMarks(last.getMarks(sites), from, to, 0)));
   }
 
   /** Returns the node that now holds the position of {@code earlier}, or null for the root. */

@@ -419,8 +419,11 @@ final class InverseRecorder implements StepSink {
     List<Node> parts = isInsert ? List.of() : replay.listInheritingParts(node, target.id());
     List<Entry.Placement> partTargets = parts.stream().map(part -> part.placement).toList();
     Entry.Join join = Joins.findJoin(nodes, node);
+    Node host = join == null ? null : nodes.getNode(Joins.findHost(nodes, node));
     runAndResolve(step);
-    if (!isInsert && previous.id() == target.id()) {
+    if (isInsert && join != null && target.hasSamePosition(previous)) {
+      addBreak(host, node, new Inverse.JoinText(node.id, join.family()));
+    } else if (!isInsert && previous.id() == target.id()) {
       NodeState state =
           target.hasSamePosition(node.placement)
               ? findStateBeforeRestore(node, target).state()

@@ -230,7 +230,7 @@ public final class RevertPlanner {
     Map<Long, Long> timestampsByText = new LinkedHashMap<>();
     for (Inverse inverse : inverses) {
       if (inverse instanceof Inverse.RevertSplice splice
-          && (UnseenText.UNKNOWN_WORD.equals(splice.before())
+          && (UnseenText.hasUnknownWord(splice)
               || splice.sentenceHash() == SentenceContext.UNSEEN_HASH)) {
         timestampsByText.put(concurrentSplices.getTextId(splice.node()), getTimestamp(splice));
       }

@@ -10,9 +10,11 @@ import keel.core.edit.text.SplicedRange;
 import keel.core.edit.text.WordContext;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
+import keel.core.state.Inverse;
 import keel.core.state.Node;
 import keel.core.state.NodeSource;
 import keel.core.state.Run;
+import keel.core.text.Words;
 import keel.core.tree.Joins;
 
 /**
@@ -25,12 +27,28 @@ record UnseenText(NodeSource nodes, Long2ObjectMap<Entry.TextHead> heads) {
   /** Equals no word, so an undo applies only where it is safe whatever the surroundings were. */
   static final String UNKNOWN_WORD = "\uffff";
 
-  /** Returns {@code words}, which surround a range of indexes, if the author has seen them. */
+  /**
+   * Returns {@code words}, which surround a range of indexes, with {@link #UNKNOWN_WORD} for those
+   * that the author may not have seen.
+   */
   WordContext checkWords(Node family, int start, int end, WordContext words) {
-    return mayHaveChange(
-            family, start - words.before().length() - 1, end + words.after().length() + 1)
-        ? new WordContext(UNKNOWN_WORD, UNKNOWN_WORD)
-        : words;
+    String before = words.before();
+    String after = words.after();
+    String left = before.substring(Words.findStart(before, before.length()));
+    String right = after.substring(0, Words.findEnd(after, 0));
+    if (mayHaveChange(family, start - left.length() - 1, end + right.length() + 1)) {
+      return new WordContext(UNKNOWN_WORD, UNKNOWN_WORD);
+    }
+    return new WordContext(
+        mayHaveChange(family, start - before.length() - 1, start)
+            ? UNKNOWN_WORD + " " + left
+            : before,
+        mayHaveChange(family, end, end + after.length() + 1) ? right + " " + UNKNOWN_WORD : after);
+  }
+
+  /** Returns whether {@code splice} has a word beside it that its author may not have seen. */
+  static boolean hasUnknownWord(Inverse.RevertSplice splice) {
+    return (splice.before() + splice.after()).contains(UNKNOWN_WORD);
   }
 
   /** Returns the hash of the sentence around {@code range}, if the author has seen it. */

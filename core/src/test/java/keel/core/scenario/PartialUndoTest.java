@@ -21,6 +21,7 @@ import keel.core.Position;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An undo that skips a part of its edits leaves no word or value that nobody has written. */
 class PartialUndoTest {
@@ -134,6 +135,80 @@ class PartialUndoTest {
         peer.commitEdit("", List.of(new Operation.Delete(peer.getId("a")))).getEdit().getId();
 
     assertThatThrownBy(() -> peer.revertEdits(deletion)).hasMessageContaining("created the manual");
+  }
+
+  @Test
+  void revertBesideAConcurrentWordIsTheSameOnEachPeer() {
+    List<String> words = List.of("Open", "the", "valve", "slowly", "and", "wait", "here");
+    for (int removed = 0; removed < words.size() - 1; removed++) {
+      for (int added = 0; added < words.size(); added++) {
+        if (added == removed || added == removed + 1) {
+          continue;
+        }
+        String text = String.join(" ", words);
+        List<Peer> peers = Scenario.createPeers("P(a'" + text + "')", 2);
+        Id edit = peers.getFirst().replaceText("a", words.get(removed) + " ", "");
+        peers.getLast().spliceText("a", text.indexOf(words.get(added)), 0, "new ");
+        Peer.synchronize(peers);
+
+        peers.forEach(peer -> peer.revertEdits(edit));
+
+        assertThat(peers.stream().map(peer -> peer.getText("a")))
+            .containsOnly(text.replace(words.get(added), "new " + words.get(added)));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void undoOfASeparationListsNoConflict(boolean isRevert) {
+    Peer peer = Scenario.createPeers("P(a'Set it to 12' b'50 bar.')", 1).getFirst();
+    Id join =
+        peer.apply(
+            new Operation.Splice(peer.getId("a"), 10, 2, "", null),
+            new Operation.JoinText(peer.getId("b"), peer.getId("a")));
+
+    Id restore = peer.restoreNode("b");
+
+    Id undo = isRevert ? peer.revertEdits(restore) : peer.undoEdit(restore);
+
+    assertThat(peer.document.listSkippedNodes(undo)).isEmpty();
+    assertThat(peer.renderTree()).isEqualTo("P(a'Set it to 50 bar.')");
+    assertThat(peer.describeConflicts()).isEmpty();
+    peer.undoEdit(join);
+    assertThat(peer.renderTree()).isEqualTo("P(a'Set it to 12' b'50 bar.')");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void undoOfAnUnmergeSpreadsNoLaterValue() {
+    List<Peer> peers = List.of(new Peer(Map.of(), 1), new Peer(Map.of(), 2));
+    Peer author = peers.getFirst();
+    insertMergedCell(author);
+    Id unmerge = applyPlan(author, planner -> planner.planSetSpans(0, 0, 1, 1));
+    Peer.synchronize(peers);
+    typeInCell(peers.getLast(), 0, 0, "35");
+    Peer.synchronize(peers);
+    String expected = renderGrid(author);
+
+    author.undoEdit(unmerge);
+
+    assertThat(renderGrid(author)).isEqualTo(expected);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void revertInAJoinedTextIsTheSameOnEachPeer() {
+    List<Peer> peers = Scenario.createPeers("P(a'Open the valve slowly ' b'and wait here')", 2);
+    peers.getFirst().joinText("b", "a");
+    Peer.synchronize(peers);
+    Id edit = peers.getFirst().replaceText("a", "slowly ", "");
+    peers.getLast().spliceText("a", 0, 0, "Now ");
+    Peer.synchronize(peers);
+
+    peers.forEach(peer -> peer.revertEdits(edit));
+
+    assertThat(peers.getLast().getText("a")).isEqualTo(peers.getFirst().getText("a"));
   }
 
   private static void insertMergedCell(Peer peer) {

@@ -6,6 +6,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import keel.core.Id;
 import keel.core.history.NodeHistory;
 import keel.core.history.NodeVersion;
 import keel.core.history.Reversion;
@@ -42,6 +43,33 @@ class ReversionTest {
         .assertConflicts()
         .forEachOutcome(
             peers -> assertThat(peers.getFirst().describeMarks("q")).containsExactly("b:Shut"));
+  }
+
+  @Test
+  void hiddenSideAcrossASplitIsRestoredOnce() {
+    List<Peer> peers =
+        Scenario.createPeers("P(p'Torque to 50 Nm and add one turn. Then wait.')", 2);
+    Peer peer = peers.getLast();
+    peers.getFirst().replaceText("p", "Torque", "Tighten");
+    Id edit = peers.getFirst().replaceText("p", "50", "60");
+    peer.clockMillis += 60_000;
+    peer.splitText("p", "and", "q");
+    peer.replaceText("p", "50", "55");
+    Peer.synchronize(peers);
+    NodeHistory history = peer.document.createSnapshot().startHistory(peer.getId("p"));
+    NodeVersion version =
+        peer.log.stream()
+            .map(history::applyEdit)
+            .filter(each -> each != null && each.edit().equals(edit))
+            .toList()
+            .getFirst();
+
+    peer.commitEdit(
+        history
+            .createReversion(version)
+            .planOperations(EnumSet.of(Reversion.Field.TEXT), peer.getRevision("p")));
+
+    assertThat(peer.renderTree()).isEqualTo("P(p'Tighten to 60 Nm and add one turn. Then wait.')");
   }
 
   @Test

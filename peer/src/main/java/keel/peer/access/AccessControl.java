@@ -36,6 +36,8 @@ import org.jspecify.annotations.Nullable;
 public final class AccessControl {
   static final String REVOKED_MESSAGE =
       "this device has been revoked, so no member accepts its invitations or revocations; use another peer";
+  static final String EXCLUDED_MESSAGE =
+      "this device needs a new invitation, so no member accepts its invitations; use another peer";
 
   private final AccessFiles files;
   private final ExclusionFile exclusionFile;
@@ -120,16 +122,24 @@ public final class AccessControl {
 
   public byte[] requireCurrentSecret() throws AccessException {
     requireNotRevoked();
-    return state.requireCurrentSecret();
+    byte[] secret = state.requireCurrentSecret();
+    if (isRefusedAs(Exclusion.NEEDS_INVITATION)) {
+      throw new AccessException(EXCLUDED_MESSAGE);
+    }
+    return secret;
+  }
+
+  private void requireNotRevoked() throws AccessException {
+    if (isRefusedAs(Exclusion.REVOKED)) {
+      throw new AccessException(REVOKED_MESSAGE);
+    }
   }
 
   /**
    * A refusal is unsigned and may come from the lost device, so it counts only without any link.
    */
-  private void requireNotRevoked() throws AccessException {
-    if (transport != null && getExclusion() == Exclusion.REVOKED && !transport.hasAdmittedLink()) {
-      throw new AccessException(REVOKED_MESSAGE);
-    }
+  private boolean isRefusedAs(Exclusion exclusion) {
+    return transport != null && getExclusion() == exclusion && !transport.hasAdmittedLink();
   }
 
   public List<Device> listDevices() {

@@ -32,10 +32,14 @@ public final class StoredAccess {
             .toList();
   }
 
-  public static void requireNotRevoked(DataDirectory directory, @Nullable DeviceId self)
+  public static void requireNotRefused(DataDirectory directory, @Nullable DeviceId self)
       throws AccessException {
-    if (readExclusion(directory, self) == Exclusion.REVOKED) {
-      throw new AccessException(AccessControl.REVOKED_MESSAGE);
+    Exclusion exclusion = readExclusion(directory, self);
+    if (exclusion != null) {
+      throw new AccessException(
+          exclusion == Exclusion.REVOKED
+              ? AccessControl.REVOKED_MESSAGE
+              : AccessControl.EXCLUDED_MESSAGE);
     }
   }
 

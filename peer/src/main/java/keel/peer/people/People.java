@@ -203,9 +203,15 @@ public final class People {
                 signer == null || signer.getCredential().kind() != Claim.Credential.Kind.CODE);
   }
 
-  /** Returns whether {@code query} is the name or the label of {@code encodedAuthor}. */
+  /**
+   * Returns whether {@code query} is the name or the label of {@code encodedAuthor}, or the present
+   * name of the person whom that verifies.
+   */
   public boolean matchesAuthor(String encodedAuthor, String query) {
-    return query.equalsIgnoreCase(Attribution.parse(encodedAuthor).name())
+    String personId = findAuthorId(encodedAuthor);
+    Person person = personId == null ? null : findPerson(personId);
+    return (person != null && query.equalsIgnoreCase(person.name()))
+        || query.equalsIgnoreCase(Attribution.parse(encodedAuthor).name())
         || query.equalsIgnoreCase(formatAuthor(encodedAuthor));
   }
 

@@ -307,6 +307,19 @@ class PeopleTest {
     sites.forEach(each -> assertThat(each.addAll(all).people.listPeople()).isEqualTo(expected));
   }
 
+  @Test
+  void presentNameMatchesOnlyTheVerifiedEditsOfAFormerOne() throws Exception {
+    var key = site.enrolKey(site.addPerson(null, "Ada Berg", AUTHOR));
+    Issuer issuer = site.createIssuer(null);
+    issuer.replaceGrant(site.getPerson("Ada Berg").id(), "Ada Lund", null, null, Set::of);
+    site.addAll(issuer.listStatements());
+    String verified = new Attribution("Ada Berg", key.credential().getShortId(), "d").encode();
+
+    assertThat(site.people.matchesAuthor(verified, "ada lund")).isTrue();
+    assertThat(site.people.matchesAuthor(verified, "Ada Berg")).isTrue();
+    assertThat(site.people.matchesAuthor("Ada Berg", "Ada Lund")).isFalse();
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6})
   void renamesOnOneSiteAndRoleChangesOnAnotherAllTakeEffect(long seed) throws Exception {

@@ -432,8 +432,11 @@ class RevocationTest {
     awaitDeviceCount(office, 3);
     revoke(office, lossTime, "lost", "--exclude-recent").requireSuccess();
     waitUntil("the peer is refused", () -> queryPeer("status", data).contains("REFUSED"));
+    assertFailure(KEEL.runCommand("invite", "--data", data), 1, "needs a new invitation");
     spare.stop();
     assertThat(queryPeer("status", data)).contains("needs a new invitation");
+    assertFailure(KEEL.runCommand("invite", "--data", data), 1, "needs a new invitation");
+    assertFailure(KEEL.runCommand("rejoin", "--data", data), 1, "needs a new invitation");
 
     insertText(office, "later edit");
     spare = startPeer("spare", "--join", createInvitation(office));

@@ -60,8 +60,21 @@ public final class MarkOperations {
       return;
     }
     for (Span span : spans) {
-      insertMarkup(span.family(), span.createMarkup(checked));
+      Entry.Markup markup = span.createMarkup(checked);
+      if (revision == null || !hasEqualEarlierMark(span.family(), markup)) {
+        insertMarkup(span.family(), markup);
+      }
     }
+  }
+
+  /** Two clients of one peer have then made one change, and equal marks of one site would nest. */
+  private boolean hasEqualEarlierMark(Node family, Entry.Markup markup) {
+    return family.<Entry.Markup>getList(EntryKind.MARK).stream()
+        .anyMatch(
+            other ->
+                edit.isOwnSite(other.id())
+                    && !edit.isNew(other.id())
+                    && Markups.haveSameValue(other, markup));
   }
 
   public void removeMark(Node node, int from, int to, String type, @Nullable String revision) {

@@ -3,6 +3,7 @@ package keel.core.edit.text;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -65,6 +66,14 @@ final class RevisionMerger implements Heads {
           othersTimestamp = head.timestamp();
         }
       }
+    }
+    if (othersTimestamp == 0) {
+      // A join has one head for both texts. With the node's id, all its marks would follow the
+      // join.
+      Joins.listConnectedFamilies(edit.nodes, edit.nodes.getNode(revision.node())).stream()
+          .flatMap(family -> edit.texts.listFormerHeads(family.id).stream())
+          .max(Comparator.comparingLong(Entry.TextHead::timestamp))
+          .ifPresent(head -> othersId = head.id());
     }
   }
 

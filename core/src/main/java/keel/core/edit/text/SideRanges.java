@@ -86,6 +86,25 @@ final class SideRanges {
     before = sides.isEmpty() ? null : SideReader.of(NodeText.of(edit.nodes, host), edit.sites);
   }
 
+  /**
+   * For a {@code revision} that only earlier splices of this edit may have changed. Returns null if
+   * they have changed the range itself.
+   */
+  @SuppressWarnings("ReferenceEquality")
+  static @Nullable SideRanges ofOwnRevision(EditContext edit, Revision revision, int from, int to) {
+    if (revision.parts().stream()
+        .allMatch(part -> part.familyText() == edit.nodes.getNode(part.family()).text)) {
+      return new SideRanges(edit, revision, from, to);
+    }
+    // Text that was inserted at the start of a replaced range precedes it.
+    TextLocation end = TextLocation.ofOffset(edit.nodes, revision, to);
+    int start = end.offset() - (to - from);
+    return start >= 0
+            && end.text().subSequence(start, end.offset()).equals(revision.subSequence(from, to))
+        ? new SideRanges(edit, end.text(), start, end.offset())
+        : null;
+  }
+
   /** Returns null unless the current text has the same words at the offsets of {@code revision}. */
   static @Nullable SideRanges ofEarlierRevision(
       EditContext edit, Revision revision, int from, int to) {

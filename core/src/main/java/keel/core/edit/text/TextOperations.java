@@ -164,7 +164,7 @@ public final class TextOperations {
     SideRanges ranges =
         isStale
             ? SideRanges.ofEarlierRevision(edit, revision, offset, end)
-            : new SideRanges(edit, revision, offset, end);
+            : SideRanges.ofOwnRevision(edit, revision, offset, end);
     Revision.Part first = revision.findInsertionPart(offset, deleteCount > 0);
     Bound bound = splicePart(first, offset, end, insert, insertedMarks, revisionName, isStale);
     for (Revision.Part part : revision.parts()) {
