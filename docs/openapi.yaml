@@ -2167,6 +2167,7 @@ components:
         person: { type: string }
         code: { type: string }
         adminKey: { type: string }
+        warning: { type: string, description: "In the reply to a late retry, which has no other field but `edit`" }
     EnrolmentRequest:
       type: object
       required: [code, passphrase]
@@ -2224,6 +2225,7 @@ components:
         quote: { type: string, description: "The commented text. Without it, the comment is on the whole node." }
         from: { type: integer, description: The offset of `quote`; needed if that occurs more than once }
         replacement: { type: string, maxLength: 10000, description: Proposed in place of `quote` }
+        revision: { type: string, description: "That of the text which `quote` and `from` refer to. If the text has changed since, `replacement` is not applicable." }
     ResolutionRequest:
       type: object
       properties:
@@ -2304,14 +2306,15 @@ components:
     LineChange:
       type: object
       required: [authors]
-      description: Two equal lines mean that the order has changed.
-      properties: { before: { $ref: "#/components/schemas/ContentLine" }, after: { $ref: "#/components/schemas/ContentLine" }, authors: { type: array, items: { type: string } } }
+      description: A moved line has `movedAfter`, the text that now precedes it.
+      properties: { movedAfter: { type: string }, before: { $ref: "#/components/schemas/ContentLine" }, after: { $ref: "#/components/schemas/ContentLine" }, authors: { type: array, items: { type: string } } }
     UnapprovedSection:
       type: object
-      required: [section, obstacle, hasBaseline, changes]
+      required: [section, obstacle, objections, hasBaseline, changes]
       properties:
         section: { $ref: "#/components/schemas/Summary" }
         obstacle: { type: [string, "null"], description: Why it cannot be approved }
+        objections: { type: array, items: { $ref: "#/components/schemas/Decision" }, description: Its open rejections and withdrawals }
         hasBaseline: { type: boolean, description: "If false, `changes` has all its lines" }
         changes: { type: array, items: { $ref: "#/components/schemas/LineChange" } }
     SectionReview:

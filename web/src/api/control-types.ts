@@ -56,12 +56,16 @@ export interface ContentLine {
 export interface LineChange {
   before?: ContentLine;
   after?: ContentLine;
+  /** For a moved line, the text that now precedes it. */
+  movedAfter?: string;
   authors: string[];
 }
 
 export interface UnapprovedSection {
   section: NodeSummary;
   obstacle: string | null;
+  /** The open rejections and withdrawals, which an approval ends. */
+  objections: Decision[];
   /** If false, `changes` has all its lines. */
   hasBaseline: boolean;
   changes: LineChange[];

@@ -1,5 +1,5 @@
 import { writeFile } from "node:fs/promises";
-import type { Conflict, ItemPage } from "../../src/api/types";
+import type { Conflict, ItemPage, Operation } from "../../src/api/types";
 import { expect, test } from "../support/fixtures";
 import { editConcurrently, indexNodes, openPanel, SMALL_MANUAL } from "../support/shell";
 
@@ -98,4 +98,46 @@ test("History names the author of a value that was split off", async ({
   const versions = panel.getByRole("listitem");
   await expect(versions).toContainText(["Cy split it off", "Ben changed the text", "50 Nm."]);
   await expect(versions.getByRole("button", { name: "Restore this version" })).toHaveCount(0);
+});
+
+test("a conflict and History tell apart two values of a footnote and of a unit", async ({
+  startPeers,
+  openEditor,
+}) => {
+  const [first, second] = await startPeers(SMALL_MANUAL);
+  const node = (await indexNodes(first))("Torque to 50 Nm.");
+  const page = await openEditor(first, "Ada", node);
+  const createSplice = (footnote: string, unit: string): Operation => ({
+    op: "text",
+    node,
+    offset: 10,
+    delete: 2,
+    insert: "55\ufffc",
+    insertedMarks: [
+      { from: 0, to: 2, type: "quantityValue", attributes: { quantityUnitOfMeasure: unit } },
+      {
+        from: 2,
+        to: 3,
+        type: "footnote",
+        attributes: { "keel-object": `<para>${footnote}</para>` },
+      },
+    ],
+  });
+  await editConcurrently(first, second, async () => {
+    await first.submitEdit("Ada", createSplice("Dry", "N.m"));
+    await second.submitEdit("Ben", createSplice("Oiled", "kN.m"));
+  });
+
+  const sides = (await openPanel(page, "Conflicts 1")).getByRole("listitem");
+  await expect(sides.filter({ hasText: "Ada wrote" })).toContainText("55 [N.m][footnote: Dry]");
+  await expect(sides.filter({ hasText: "Ben wrote" })).toContainText("55 [kN.m][footnote: Oiled]");
+  await page.locator("[data-text]").getByText("Torque to", { exact: true }).click();
+  await expect(await openPanel(page, "History")).toContainText("[footnote: ");
+});
+
+test("Changes names a hull that was added", async ({ startPeers, openEditor }) => {
+  const [peer] = await startPeers(SMALL_MANUAL, 1);
+  await peer.api.requestJson("POST", "/hulls", { body: { name: "H-101", author: "Ben" } });
+  const panel = await openPanel(await openEditor(peer, "Ada"), "Changes");
+  await expect(panel).toContainText("gained the hull H-101");
 });

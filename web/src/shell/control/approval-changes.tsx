@@ -18,7 +18,7 @@ function LinePictures({ markup = "", caption }: { markup?: string; caption: stri
   ));
 }
 
-function ChangeRow({ change: { before, after, authors } }: { change: LineChange }) {
+function ChangeRow({ change: { before, after, movedAfter, authors } }: { change: LineChange }) {
   // The text of a table's grid describes its markup, which consists of ids.
   const isGrid = (after ?? before)!.markup.startsWith("grid ");
   const hasOtherMarkup = before && after && before.markup !== after.markup;
@@ -27,10 +27,9 @@ function ChangeRow({ change: { before, after, authors } }: { change: LineChange 
   const isInherited = (after ?? before)!.markup.startsWith("inherited ");
   const details = [
     isInherited && "From an enclosing section",
-    before &&
-      after &&
-      before.text === after.text &&
-      (hasOtherMarkup ? "Formatting, position, picture or link changed" : "Order changed"),
+    movedAfter !== undefined &&
+      (movedAfter ? `Moved, now after “${movedAfter}”` : "Moved to the start"),
+    hasOtherMarkup && before.text === after.text && "Formatting, position, picture or link changed",
     ...authors.map(formatAuthor),
   ];
   return (
@@ -66,10 +65,17 @@ function ChangeRow({ change: { before, after, authors } }: { change: LineChange 
 function ChangesPage({ review, showsDrafts }: { review: SectionReview; showsDrafts: boolean }) {
   return (
     <div class="approval-changes">
-      {review.unapproved.map(({ section, obstacle, hasBaseline, changes }) => (
+      {review.unapproved.map(({ section, obstacle, objections, hasBaseline, changes }) => (
         <section key={section.id} aria-label={formatTitle(section)}>
           <h3 class="list-heading">{formatTitle(section)}</h3>
           {obstacle && <p class="query-error">It cannot be approved: {obstacle}.</p>}
+          {objections
+            .filter(() => showsDrafts || section.id !== review.node)
+            .map(({ verdict, author, reason }) => (
+              <p class="query-error">
+                {verdict === "rejected" ? "Rejected" : "Approval withdrawn"} by {author}: {reason}
+              </p>
+            ))}
           {hasBaseline ? (
             <ul class="change-list">
               {changes.map((change) => (

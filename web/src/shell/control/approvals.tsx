@@ -42,7 +42,7 @@ function openDecisionDialog(
   const { action } = VERDICTS[verdict];
   workspace.feedback.openDialog({
     kind: "form",
-    title: `${action}${subsections && verdict !== "rejected" ? ", with all subsections" : ""}`,
+    title: `${action}${subsections ? ", with all subsections" : ""}`,
     renderContent: (onDone) => (
       <RequestForm
         submitLabel={action}

@@ -10,6 +10,7 @@ import { describeType, formatAuthor, formatTitle } from "../state/wording";
 import type { Workspace } from "../state/workspace";
 
 const CONTEXT_LENGTH = 40;
+const HULL_PREFIX = "keel-hull-";
 const PREVIEWED_NODE_COUNT = 100;
 
 /** A node without a title or text has that of its first child, so its section names it. */
@@ -21,7 +22,7 @@ function describeParent(parent: NodeLocation): string {
 }
 
 /** Returns what happened to the node, such as `moved from “2 Hull”`. */
-export function describeChange({ kind, attribute, location, source }: Change): string {
+export function describeChange({ kind, attribute, location, source, after }: Change): string {
   const other = source ? `“${formatTitle(source)}”` : "elsewhere";
   const isTextBreak = !location?.isSection;
   switch (kind) {
@@ -43,6 +44,8 @@ export function describeChange({ kind, attribute, location, source }: Change): s
       return "kept in a conflict";
     case "attribute":
       if (attribute === "blob") return "replaced";
+      if (attribute?.startsWith(HULL_PREFIX))
+        return `${after ? "gained" : "lost"} the hull ${attribute.slice(HULL_PREFIX.length)}`;
       return attribute?.startsWith("keel-") ? "layout changed" : `property “${attribute}” changed`;
     case "unknown":
       return "changed (this computer lacks the history to show how)";

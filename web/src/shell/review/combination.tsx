@@ -1,7 +1,7 @@
 import { useState } from "preact/hooks";
 import type { Combination, MarkedText } from "../../api/review-types";
 import { formatSide } from "../../common/page-contract";
-import { flattenScripts } from "../../page/clipboard/scripts";
+import { formatMarkedText } from "./marked-text";
 import { diffWords } from "../../common/word-diff";
 import { HighlightedText } from "../widgets/search";
 import { useQuery } from "../state/use-query";
@@ -9,7 +9,7 @@ import type { Workspace } from "../state/workspace";
 import { ActionButton, QueryStatus } from "../widgets/parts";
 
 const formatText = ({ value, marks }: MarkedText) =>
-  formatSide(flattenScripts({ text: value, marks }));
+  formatSide(formatMarkedText({ text: value, marks }));
 
 /** Shows `text`, and highlights each word that one of `versions` lacks at that position. */
 export function ComparedText({ text, versions }: { text: string; versions: string[] }) {

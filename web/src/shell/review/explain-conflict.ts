@@ -7,7 +7,7 @@ import type {
   Operation,
 } from "../../api/types";
 import { formatSide } from "../../common/page-contract";
-import { flattenScripts } from "../../page/clipboard/scripts";
+import { formatMarkedText } from "./marked-text";
 import { sliceMarks } from "../../page/sync/preview";
 import { describeType, formatTitle } from "../state/wording";
 
@@ -126,7 +126,7 @@ export function explainConflict(
               : side.marks;
           return {
             deed: "wrote",
-            value: formatSide(flattenScripts({ text: side.value, marks: sideMarks })),
+            value: formatSide(formatMarkedText({ text: side.value, marks: sideMarks })),
           };
         }, shownIndex),
         // A conflict from the first release shows the merged characters, which are no side.

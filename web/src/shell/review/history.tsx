@@ -1,6 +1,6 @@
 import { useState } from "preact/hooks";
 import type { HistoryItem, ItemPage, NodeId } from "../../api/types";
-import { flattenScripts } from "../../page/clipboard/scripts";
+import { formatMarkedText } from "./marked-text";
 import type { CommandBase } from "../state/command-base";
 import { useQuery } from "../state/use-query";
 import {
@@ -131,7 +131,7 @@ function Timeline({ workspace, node }: { workspace: Workspace; node: NodeId }) {
               <div class="detail">{formatTime(item.timeMillis!)}</div>
               {(item.label || item.text) && (
                 <blockquote>
-                  {[item.label, flattenScripts(item)].filter(Boolean).join("\n")}
+                  {[item.label, formatMarkedText(item)].filter(Boolean).join("\n")}
                 </blockquote>
               )}
               <div class="card-actions">

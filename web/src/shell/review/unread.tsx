@@ -64,7 +64,8 @@ function describeOverlap(page: UnreadPage, isFirstPage: boolean): string {
   const listedCount = page.items.filter(({ changes }) =>
     changes.some(({ affectsReader }) => affectsReader),
   ).length;
-  const listsAll = isFirstPage && (!page.next || listedCount < page.items.length);
+  // The peer also sorts first the sections whose overlap is hidden, so one such does not end them.
+  const listsAll = isFirstPage && (!page.next || page.affectedSectionCount <= page.items.length);
   const sectionCount = listsAll ? listedCount : page.affectedSectionCount;
   return sectionCount === 0
     ? "Others edited the same content, but it is as you left it"

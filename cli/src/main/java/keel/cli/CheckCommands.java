@@ -36,7 +36,13 @@ final class CheckCommands {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-      PeerQuery.runQuery(data.directory, "/check", this::printFindings, this::checkFiles);
+      PeerQuery.runQuery(
+          data.directory,
+          "/check",
+          body ->
+              new CheckedVersion(data.directory)
+                  .saveVersion(printFindings(body).getText("/version")),
+          this::checkFiles);
       return findingCount == 0 ? ExitCode.OK : ExitCode.SOFTWARE;
     }
 
@@ -55,7 +61,7 @@ final class CheckCommands {
               JsonFields.encodeObject(json -> check.writeFields(json, presenter))));
     }
 
-    private void printFindings(InputStream body) throws IOException {
+    private JsonValues printFindings(InputStream body) throws IOException {
       JsonValues reply = new JsonValues(body);
       StandardOutput output = new StandardOutput();
       for (String group : reply.listElements("/groups", "kind")) {
@@ -81,6 +87,7 @@ final class CheckCommands {
       if (findingCount == 0) {
         output.writeLine("The check found nothing.");
       }
+      return reply;
     }
   }
 

@@ -40,11 +40,16 @@ final class HoldersCommand implements Callable<Integer> {
   /** Replaces the name of a release by its id, which is that of its edit. */
   private void resolveRelease(InputStream body) throws IOException {
     JsonValues reply = new JsonValues(body);
-    List<String> ids =
+    List<String> matches =
         reply.listElements("/items", "id").stream()
             .filter(release -> Releases.matchesName(reply.getText(release + "/name"), subject))
-            .map(release -> reply.getText(release + "/id"))
             .toList();
+    // An unsigned release contests no signed one's name.
+    List<String> named =
+        matches.stream().filter(release -> !reply.isTrue(release + "/isAmbiguous")).toList();
+    List<String> ids =
+        (named.isEmpty() ? matches : named)
+            .stream().map(release -> reply.getText(release + "/id")).toList();
     if (ids.size() > 1) {
       throw new IOException(
           "%d releases are named \"%s\"; use one of the ids %s"

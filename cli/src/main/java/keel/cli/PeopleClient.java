@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import keel.core.history.Releases;
 import keel.peer.http.JsonFields;
 
@@ -15,7 +16,14 @@ record PeopleClient(Path dataDirectory) {
 
   /** Returns whether KEEL_TOKEN is that of a person. */
   boolean isSignedIn() throws IOException {
-    return System.getenv("KEEL_TOKEN") != null && readReply("/sign-in").hasValue("/person/id");
+    return findSignedInName().isPresent();
+  }
+
+  Optional<String> findSignedInName() throws IOException {
+    JsonValues reply = System.getenv("KEEL_TOKEN") == null ? null : readReply("/sign-in");
+    return reply != null && reply.hasValue("/person/name")
+        ? Optional.of(reply.getText("/person/name"))
+        : Optional.empty();
   }
 
   private JsonValues readReply(String path) throws IOException {

@@ -45,13 +45,18 @@ final class PeopleCommand {
           keyFile == null
               ? passphrase.readPassphrase(false)
               : AdminKey.parse(JoinOptions.readSecretFile(keyFile)).encode();
-      return new PeopleClient(data.directory)
-          .postRequest(
-              path,
-              json -> {
-                json.writeStringField(keyFile == null ? "passphrase" : "adminKey", secret);
-                fields.writeFields(json);
-              });
+      JsonValues reply =
+          new PeopleClient(data.directory)
+              .postRequest(
+                  path,
+                  json -> {
+                    json.writeStringField(keyFile == null ? "passphrase" : "adminKey", secret);
+                    fields.writeFields(json);
+                  });
+      if (reply.hasValue("/warning")) {
+        throw new IOException(reply.getText("/warning"));
+      }
+      return reply;
     }
   }
 

@@ -22,6 +22,7 @@ import keel.peer.people.People;
 import keel.storage.StoredManual;
 import keel.storage.directory.DataDirectory;
 import keel.storage.past.History;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -39,6 +40,7 @@ final class ReleaseCommands {
       name = "release",
       description = {
         "Name the manual as it stands, through the running peer.",
+        "After a `keel check`, it fails if the manual has changed since.",
         "A release is permanent. `keel export --release NAME` exports it on any peer."
       },
       footer = "%nExample:%n  keel release --data ~/keel 'Revision B'")
@@ -48,23 +50,43 @@ final class ReleaseCommands {
     @Parameters(paramLabel = "NAME", description = "A name that no release has.")
     String name = "";
 
+    @Option(
+        names = "--checked",
+        paramLabel = "VERSION",
+        description = "Release the state that a check of the last 10 minutes described.")
+    @Nullable String checkedVersion;
+
+    @Option(
+        names = "--unchecked",
+        description = "Include the edits that arrived after the last check.")
+    boolean isUnchecked;
+
     @Mixin RecoveryCommands.AuthorOption author;
     @Mixin PassphraseOption passphrase;
 
     @Override
     public Integer call() throws IOException {
+      CheckedVersion lastCheck = new CheckedVersion(data.directory);
+      String version =
+          checkedVersion != null || isUnchecked ? checkedVersion : lastCheck.readCurrentVersion();
       String secret =
           new PeopleClient(data.directory).isSignedIn() ? passphrase.readPassphrase(false) : null;
-      return RecoveryCommands.postEdit(
-          data.directory,
-          "/releases",
-          author,
-          json -> {
-            json.writeStringField("name", name);
-            if (secret != null) {
-              json.writeStringField("passphrase", secret);
-            }
-          });
+      int exitCode =
+          RecoveryCommands.postEdit(
+              data.directory,
+              "/releases",
+              author,
+              json -> {
+                json.writeStringField("name", name);
+                if (version != null) {
+                  json.writeStringField("version", version);
+                }
+                if (secret != null) {
+                  json.writeStringField("passphrase", secret);
+                }
+              });
+      lastCheck.deleteVersion();
+      return exitCode;
     }
   }
 

@@ -151,8 +151,9 @@ final class ReviewCommands {
     @Option(
         names = "--reader",
         paramLabel = "NAME",
-        description = "Your name in the editor. Default: the user's login name.")
-    String reader = System.getProperty("user.name", "");
+        description =
+            "Your name in the editor. Default: the signed-in person, or else the login name.")
+    @Nullable String readerName;
 
     @Option(
         names = "--mark-read",
@@ -168,6 +169,12 @@ final class ReviewCommands {
     @Override
     public Integer call() throws IOException {
       String token = readToken;
+      String reader =
+          readerName != null
+              ? readerName
+              : new PeopleClient(data.directory)
+                  .findSignedInName()
+                  .orElse(System.getProperty("user.name", ""));
       if (token == null) {
         return printPage(
             data,

@@ -2,6 +2,7 @@ package keel.core;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -185,6 +186,7 @@ public sealed interface Operation {
    * Issues a {@link Release} of {@code version}, which the document holds. Only a peer makes it.
    *
    * @param content its {@link ReleasedContent}, encoded and compressed
+   * @param ignoredReleases those whose names it may have
    */
   @SuppressWarnings("ArrayRecordComponent") // Releases are never compared as operations.
   record IssueRelease(
@@ -193,7 +195,8 @@ public sealed interface Operation {
       Version version,
       String sha256,
       int conflictCount,
-      byte[] content)
+      byte[] content,
+      Set<Id> ignoredReleases)
       implements Operation {}
 
   /** Adds signed statements to the manual. No undo or revert removes them. */

@@ -234,4 +234,57 @@ class CommentsApiTest extends PeopleFixture {
     }
     return texts;
   }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "'op':'text','offset':0,'insert':'Use M8 at 50 Nm. '",
+        "'op':'text','offset':0,'delete':3,'insert':'Dry'",
+        "'op':'splitText','offset':8"
+      })
+  void commentIsSavedOnTheWordsThatItsWriterSaw(String operation) throws Exception {
+    JsonNode revision = peer.getNode(paragraph).get("revision");
+    peer.applyEdit("{%s,'node':'%s'}", operation, paragraph);
+
+    postComment(
+        peer, paragraph, "'quote':'50 Nm','from':19,'replacement':'85 Nm','revision':" + revision);
+
+    JsonNode threads = peer.sendGet("/comments").getJson().get("items");
+    assertThat(threads.findValuesAsText("from"))
+        .hasSize(2)
+        .containsOnly(threads.at("/0/from").asText());
+    assertThat(listCommentedTexts(peer)).containsExactly("50 Nm", "50 Nm");
+    assertThat(threads.findValuesAsText("isApplicable")).containsOnly("false");
+  }
+
+  @Test
+  void resolutionBetweenTwoPagesSkipsNoThread() throws Exception {
+    postComment(peer, paragraph, "'quote':'Oil'");
+    JsonNode first = peer.sendGet("/comments?limit=1").getJson();
+    peer.sendPost("/comments/" + first.at("/items/0/id").asText() + "/resolution", "{}").getJson();
+
+    assertThat(
+            peer.sendGet("/comments?limit=1&cursor=" + first.get("next").asText())
+                .getJson()
+                .get("items"))
+        .hasSize(1);
+  }
+
+  @Test
+  void revertOfTheSentencesAroundAProposalKeepsItApplicable() throws Exception {
+    JsonNode insert =
+        peer.applyEdit(
+            "{'op':'insert','parent':'root','node':{'type':'para','text':'Shut it. Use 20 bar. Dry it.'}}");
+    String node = insert.at("/created/0").asText();
+    String id = postComment(peer, node, "'quote':'20','replacement':'25'");
+    peer.applyEdit("{'op':'text','node':'%s','offset':21,'delete':3,'insert':'Drain'}", node);
+    peer.applyEdit("{'op':'text','node':'%s','offset':0,'delete':4,'insert':'Close'}", node);
+
+    peer.sendPost("/nodes/" + node + "/revert", "{'edit':" + insert.get("edit") + "}").getJson();
+
+    peer.sendPost("/comments/" + id + "/application", "{}").getJson();
+    assertThat(peer.getNode(node).get("text").asText()).isEqualTo("Shut it. Use 25 bar. Dry it.");
+  }
 }

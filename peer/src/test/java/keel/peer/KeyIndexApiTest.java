@@ -29,6 +29,28 @@ class KeyIndexApiTest {
     }
   }
 
+  @Test
+  void sectionViewHasTheCurrentDefinition(@TempDir Path directory) throws Exception {
+    try (PeerFixture peer = PeerFixture.createManual(directory)) {
+      String map =
+          peer.insertNode("root", "{'type':'map','attributes':{'keel-vocabulary':'dita'}}")
+              .getFirst();
+      insertDefinition(peer, map, "50 Nm");
+      String second = insertDefinition(peer, map, "80 Nm");
+      String path =
+          "/sections/"
+              + peer.insertNode(
+                      map,
+                      "{'type':'topic','label':'Pump','children':[{'type':'ph','attributes':{'keyref':'torque'}}]}")
+                  .getFirst();
+      assertThat(peer.sendGet(path).body()).contains("50 Nm");
+
+      peer.applyEdit("{'op':'move','node':'%s','parent':'%s','after':null}", second, map);
+
+      assertThat(peer.sendGet(path).body()).contains("80 Nm").doesNotContain("50 Nm");
+    }
+  }
+
   private static String insertDefinition(PeerFixture peer, String map, String value)
       throws Exception {
     return peer.insertNode(

@@ -142,8 +142,11 @@ class PeopleDisputesApiTest extends PeopleFixture {
     String original = "{'adminKey':'" + adminKey.encode() + "'}";
     String firstSpare =
         "{'adminKey':" + peer.sendPost("/admin-keys", original).getJson().get("adminKey") + "}";
+    // The space gives the request an idempotency key of its own.
     String secondSpare =
-        "{'adminKey':" + peer.sendPost("/admin-keys", original).getJson().get("adminKey") + "}";
+        "{'adminKey':"
+            + peer.sendPost("/admin-keys", original + " ").getJson().get("adminKey")
+            + "}";
     List<String> ids = peer.sendGet("/people").getJson().get("spareKeys").findValuesAsText("id");
     partitionPeers();
     peer.sendPost("/credentials/" + ids.get(0) + "/cancellation", firstSpare).getJson();

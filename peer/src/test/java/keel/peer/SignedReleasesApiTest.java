@@ -71,6 +71,30 @@ class SignedReleasesApiTest extends ApprovalFixture {
   }
 
   @Test
+  void nameOfADisputedReleaseCanBeIssuedAgain() throws Exception {
+    try (PeerFixture second =
+        PeerFixture.startPeer(directory.resolve("second"), peer.getInvitation())) {
+      JsonNode demoted = addPerson("Di", "publisher");
+      String token = enrolPerson(second, demoted);
+      second.waitUntilIdentical(peer);
+      second.setOnline(false);
+      issueRelease(second, token, "B");
+      peer.sendPost(
+              "/people/" + demoted.get("person").asText() + "/grants",
+              "{'roles':[],'adminKey':'" + adminKey.encode() + "'}")
+          .getJson();
+      second.setOnline(true);
+      second.waitUntilIdentical(peer);
+
+      issueRelease(peer, publisher, "B");
+
+      assertThat(exportRelease("B")).doesNotContain("Unsigned");
+      postAs(peer, publisher, "/releases", "{" + SIGNED + ",'name':'B'}")
+          .assertError(409, "release_exists", "B");
+    }
+  }
+
+  @Test
   void checkAndReferrersListWhatADeletionBreaks() throws Exception {
     applyEdit(
         "{'op':'insert','parent':'root','node':{'type':'xref','attributes':{'keel-target':'%s'}}}",

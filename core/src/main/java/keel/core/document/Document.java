@@ -22,6 +22,7 @@ import keel.core.codec.EditSteps;
 import keel.core.codec.EditedNodes;
 import keel.core.codec.EncodedComposition;
 import keel.core.edit.EditBuilder;
+import keel.core.edit.context.Revision;
 import keel.core.edit.context.UndoHistory;
 import keel.core.edit.text.RevisionCache;
 import keel.core.event.ExecutedForm;
@@ -34,6 +35,7 @@ import keel.core.state.NodeSource;
 import keel.core.state.NodeTable;
 import keel.core.state.SiteTable;
 import keel.core.tree.TreeResolver;
+import keel.core.view.AnchoredRanges;
 import keel.core.view.Header;
 import keel.core.view.StateView;
 import org.jspecify.annotations.Nullable;
@@ -308,6 +310,14 @@ public final class Document extends StateView {
   public String getRevision(Id id) {
     Node node = lookUp(id);
     return workspace.revisions().issueRevision(NodeText.of(uncachedNodes, node));
+  }
+
+  /** Returns the text that a node had at {@code revision}; the present one if that is forgotten. */
+  public AnchoredRanges.RevisionText readText(Id id, String revision) {
+    Node node = lookUp(id);
+    Revision earlier = workspace.revisions().findRevision(node.id, revision);
+    return new AnchoredRanges.RevisionText(
+        earlier != null ? earlier : Revision.of(NodeText.of(uncachedNodes, node)), header.sites);
   }
 
   /** Returns the present version, which later edits do not change and any thread may read. */

@@ -167,6 +167,12 @@ public final class DocumentSnapshot extends StateView {
     parentFinder = new ParentFinder(nodes);
   }
 
+  /** Returns an independent snapshot of the same state. */
+  public DocumentSnapshot createCopy() {
+    Header copy = header.copy();
+    return new DocumentSnapshot(copy, records.copy(copy));
+  }
+
   /** Returns the checkpoint from which {@link #encodeChangedRecords} differ. */
   public NodeStore getStore() {
     return records.getStore();

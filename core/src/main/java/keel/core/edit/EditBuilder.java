@@ -339,7 +339,9 @@ public final class EditBuilder {
 
   /** The marker takes the edit's last id, so that id names both. */
   private void issueRelease(Operation.IssueRelease release, String author) {
-    String name = readReleases().checkNewName(Arguments.checkText("name", release.name()));
+    String name =
+        readReleases()
+            .checkNewName(Arguments.checkText("name", release.name()), release.ignoredReleases());
     edit.insertEntry(
         workspace.summary().rootId,
         new Entry.ReleaseMarker(

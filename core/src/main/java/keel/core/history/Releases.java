@@ -4,6 +4,7 @@ import java.text.Normalizer;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import keel.core.Attribution;
 import keel.core.Edit;
@@ -98,7 +99,7 @@ public final class Releases {
   }
 
   /** Returns the normalized {@code name} if a new release may have it, and throws otherwise. */
-  public String checkNewName(String name) {
+  public String checkNewName(String name, Set<Id> ignoredReleases) {
     String normalized = normalizeName(name);
     if (normalized.isEmpty() || normalized.length() > MAX_NAME_LENGTH) {
       throw new InvalidOperationException(
@@ -108,7 +109,10 @@ public final class Releases {
     if (normalized.chars().anyMatch(Character::isISOControl)) {
       throw new InvalidOperationException(Code.BAD_REQUEST, "name has a control character");
     }
-    List<Release> matches = listMatches(normalized);
+    List<Release> matches =
+        listMatches(normalized).stream()
+            .filter(each -> !ignoredReleases.contains(each.id()))
+            .toList();
     if (!matches.isEmpty()) {
       throw new InvalidOperationException(
           Code.RELEASE_EXISTS,

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
 import keel.core.Id;
 import keel.core.Mark;
 import keel.core.NodeState;
@@ -46,6 +47,11 @@ record TextReversion(NodeSource nodes, Node node, NodeVersion earlier, List<Oper
       text.append(version.text(), from, to);
     }
   }
+
+  /** {@code resultOffset} is that of {@code insert} once all hunks are applied. */
+  private record Hunk(int offset, int deleteCount, String insert, int resultOffset) {}
+
+  private static final Pattern SENTENCE_BOUNDARY = Pattern.compile("(?<=[.!?] )");
 
   /** {@code revision} names the node's text in this state, so that later typing is kept. */
   void planText(@Nullable String revision) {
@@ -193,8 +199,8 @@ record TextReversion(NodeSource nodes, Node node, NodeVersion earlier, List<Oper
 
   /**
    * Makes the first {@code length} characters of {@code shown} those of {@code piece}. Replaces the
-   * whole words between the common prefix and suffix, and then all marks. {@code separation}
-   * precedes the insertion, which at the end would go into the text that it separates.
+   * whole words that differ, and then all marks. {@code separation} precedes the insertion, which
+   * at the end would go into the text that it separates.
    */
   private void planReplacement(
       Piece piece,
@@ -214,23 +220,74 @@ record TextReversion(NodeSource nodes, Node node, NodeVersion earlier, List<Oper
     for (String type : new TreeSet<>(shownMarks.stream().map(Mark::type).toList())) {
       operations.add(new Operation.RemoveMark(id, 0, length, type, revision));
     }
-    int prefix = measureCommonPrefix(from, to);
-    int suffix = measureCommonSuffix(from.substring(prefix), to.substring(prefix));
-    String insert = to.substring(prefix, to.length() - suffix);
-    int deleteCount = length - suffix - prefix;
-    if (separation.isEmpty()) {
-      operations.add(new Operation.Splice(id, prefix, deleteCount, insert, revision));
-    } else {
-      operations.add(new Operation.Splice(id, prefix, deleteCount, "", revision));
-      operations.addAll(separation);
-      operations.add(new Operation.Splice(id, prefix, 0, insert, null));
+    List<Hunk> hunks =
+        separation.isEmpty() ? listHunks(from, to) : List.of(createHunk(from, to, 0, 0));
+    // From the end, so that the offsets hold with and without a revision.
+    for (Hunk hunk : hunks.reversed()) {
+      if (separation.isEmpty()) {
+        operations.add(
+            new Operation.Splice(id, hunk.offset, hunk.deleteCount, hunk.insert, revision));
+      } else {
+        operations.add(new Operation.Splice(id, hunk.offset, hunk.deleteCount, "", revision));
+        operations.addAll(separation);
+        operations.add(new Operation.Splice(id, hunk.offset, 0, hunk.insert, null));
+      }
     }
-    for (String type : insert.isEmpty() ? Set.<String>of() : listStoredMarkTypes(shown)) {
-      operations.add(new Operation.RemoveMark(id, prefix, prefix + insert.length(), type, null));
+    for (Hunk hunk : hunks) {
+      for (String type : hunk.insert.isEmpty() ? Set.<String>of() : listStoredMarkTypes(shown)) {
+        operations.add(
+            new Operation.RemoveMark(
+                id, hunk.resultOffset, hunk.resultOffset + hunk.insert.length(), type, null));
+      }
     }
     for (Mark mark : marks) {
       operations.add(new Operation.AddMark(id, mark, null));
     }
+  }
+
+  /** Keeps the sentences that both texts have once, and so the comments on them. Never empty. */
+  private static List<Hunk> listHunks(String from, String to) {
+    Map<String, Integer> targetOffsets = indexUniqueSentences(to);
+    List<Hunk> hunks = new ArrayList<>();
+    int fromStart = 0;
+    int toStart = 0;
+    for (Map.Entry<String, Integer> sentence : indexUniqueSentences(from).entrySet()) {
+      int toOffset = targetOffsets.getOrDefault(sentence.getKey(), -1);
+      if (toOffset >= toStart) {
+        hunks.add(
+            createHunk(
+                from.substring(fromStart, sentence.getValue()),
+                to.substring(toStart, toOffset),
+                fromStart,
+                toStart));
+        fromStart = sentence.getValue() + sentence.getKey().length();
+        toStart = toOffset + sentence.getKey().length();
+      }
+    }
+    hunks.add(createHunk(from.substring(fromStart), to.substring(toStart), fromStart, toStart));
+    hunks.removeIf(hunk -> hunk.deleteCount == 0 && hunk.insert.isEmpty());
+    return hunks.size() < 2 ? List.of(createHunk(from, to, 0, 0)) : hunks;
+  }
+
+  private static Map<String, Integer> indexUniqueSentences(String text) {
+    Map<String, Integer> offsets = new LinkedHashMap<>();
+    int offset = 0;
+    for (String sentence : SENTENCE_BOUNDARY.split(text, -1)) {
+      offsets.merge(sentence, sentence.isEmpty() ? -1 : offset, (_, _) -> -1);
+      offset += sentence.length();
+    }
+    offsets.values().removeIf(each -> each < 0);
+    return offsets;
+  }
+
+  private static Hunk createHunk(String from, String to, int fromOffset, int toOffset) {
+    int prefix = measureCommonPrefix(from, to);
+    int suffix = measureCommonSuffix(from.substring(prefix), to.substring(prefix));
+    return new Hunk(
+        fromOffset + prefix,
+        from.length() - suffix - prefix,
+        to.substring(prefix, to.length() - suffix),
+        toOffset + prefix);
   }
 
   private static int measureCommonPrefix(String from, String to) {

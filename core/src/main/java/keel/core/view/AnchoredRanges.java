@@ -3,6 +3,7 @@ package keel.core.view;
 import keel.core.ArchiveUnavailableException;
 import keel.core.Id;
 import keel.core.InvalidOperationException;
+import keel.core.edit.context.Revision;
 import keel.core.paragraph.NodeText;
 import keel.core.state.Node;
 import keel.core.state.NodeSource;
@@ -10,7 +11,6 @@ import keel.core.state.OrderKeys;
 import keel.core.state.SiteTable;
 import keel.core.tree.Joins;
 import keel.core.tree.TextAnchor;
-import keel.core.tree.TextSlice;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,16 +22,29 @@ public final class AnchoredRanges {
   /** Offsets in the text of {@code node}, which is visible. */
   public record Range(Id node, int from, int to) {}
 
+  /** The text of a node at one revision. Use it on the thread of its document. */
+  public static final class RevisionText {
+    private final Revision revision;
+    private final SiteTable sites;
+
+    public RevisionText(Revision revision, SiteTable sites) {
+      this.revision = revision;
+      this.sites = sites;
+    }
+
+    public String getText() {
+      return revision.toString();
+    }
+
+    /** The range must not be empty. */
+    public String encodeRange(int from, int to) {
+      return encodeKey(revision, from, sites) + " " + encodeKey(revision, to - 1, sites);
+    }
+  }
+
   private record TextPosition(Id node, int offset, int textLength) {}
 
   private AnchoredRanges() {}
-
-  /** {@code range} must not be empty. */
-  public static String encodeRange(StateView state, Range range) {
-    NodeText text = NodeText.of(state.getNodes(), state.lookUp(range.node));
-    SiteTable sites = state.header.sites;
-    return encodeKey(text, range.from, sites) + " " + encodeKey(text, range.to - 1, sites);
-  }
 
   /**
    * Returns what is left of the range {@code encoded}; after a split, its part in the first node.
@@ -56,26 +69,19 @@ public final class AnchoredRanges {
     }
   }
 
-  private static String encodeKey(NodeText text, int offset, SiteTable sites) {
-    int remaining = offset;
-    for (NodeText.Segment segment : text.segments()) {
-      TextSlice slice = segment.slice();
-      if (remaining < slice.length()) {
-        int[] key = slice.family().text.getKey(slice.start() + remaining);
-        StringBuilder encoded = new StringBuilder(sites.unpack(slice.family().id).toString());
-        for (int index = 0; index < key.length; index += OrderKeys.SEGMENT_LENGTH) {
-          int siteIndex = key[index + 1];
-          encoded.append(',').append(key[index]);
-          encoded
-              .append(',')
-              .append(siteIndex == SiteTable.INITIAL_SITE ? 0 : sites.getSite(siteIndex));
-          encoded.append(',').append(key[index + 2]);
-        }
-        return encoded.toString();
-      }
-      remaining -= slice.length();
+  private static String encodeKey(Revision text, int offset, SiteTable sites) {
+    Revision.Part part = text.findPartEndingAt(offset + 1);
+    int[] key = part.familyText().getKey(part.getIndex(offset));
+    StringBuilder encoded = new StringBuilder(sites.unpack(part.family()).toString());
+    for (int index = 0; index < key.length; index += OrderKeys.SEGMENT_LENGTH) {
+      int siteIndex = key[index + 1];
+      encoded.append(',').append(key[index]);
+      encoded
+          .append(',')
+          .append(siteIndex == SiteTable.INITIAL_SITE ? 0 : sites.getSite(siteIndex));
+      encoded.append(',').append(key[index + 2]);
     }
-    throw new IllegalArgumentException("offset " + offset + " is past the end of the text");
+    return encoded.toString();
   }
 
   private static @Nullable TextPosition findPosition(

@@ -1,6 +1,6 @@
 package keel.core.view;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
 import java.util.List;
 import keel.core.Id;
 import keel.core.paragraph.NodeText;
@@ -14,28 +14,50 @@ import keel.core.tree.TextSlice;
 
 /** Finds the edits that have left a trace in a node, without reading the history. */
 public final class ContentIds {
+  /**
+   * {@code length} consecutive ids of one site. Several edits, of several authors, may share them.
+   */
+  public record Range(Id last, int length) {}
+
   private ContentIds() {}
 
+  /** Returns the id of the present position of {@code id}, or nothing if that is initial. */
+  public static List<Range> listPositionIds(StateView state, Id id) {
+    List<Range> ranges = new ArrayList<>(1);
+    addRange(state, ranges, state.lookUp(id).placement.id(), 1);
+    return ranges;
+  }
+
+  private static void addRange(StateView state, List<Range> ranges, long packedId, int length) {
+    if (PackedIds.getSiteIndex(packedId) != SiteTable.INITIAL_SITE) {
+      Id last = state.getNodes().sites.unpack(packedId);
+      if (state.getVersion().contains(last)) {
+        ranges.add(new Range(last, length));
+      }
+    }
+  }
+
   /**
-   * Returns an id of each such edit: of the position, deletion, label and attributes of {@code id},
+   * Returns ids of each such edit: of the position, deletion, label and attributes of {@code id},
    * and of the runs, marks and removed characters of the text that it shows.
    */
-  public static List<Id> listIds(StateView state, Id id) {
+  public static List<Range> listIds(StateView state, Id id) {
     NodeSource nodes = state.getNodes();
     Node node = state.lookUp(id);
-    LongArrayList ids = new LongArrayList();
+    List<Range> ids = new ArrayList<>();
     for (Entry entry : node.getEntries()) {
       if (entry instanceof Entry.Ranged
           || entry instanceof Entry.Value
           || entry instanceof Entry.Retraction) {
-        ids.add(entry.id());
+        addRange(state, ids, entry.id(), 1);
       }
     }
     for (NodeText.Segment segment : NodeText.of(nodes, node).segments()) {
       TextSlice slice = segment.slice();
       if (slice.length() > 0) {
         for (Run run : slice.getText().getRuns()) {
-          ids.add(run.getNewestId());
+          run.forEachId(
+              each -> addRange(state, ids, each, each == run.getNewestId() ? run.length() : 1));
         }
       }
       for (Entry entry : nodes.getTextFamily(segment.member()).getEntries()) {
@@ -47,14 +69,10 @@ public final class ContentIds {
               default -> null;
             };
         if (key != null && slice.range().contains(key, nodes.sites)) {
-          ids.add(entry.id());
+          addRange(state, ids, entry.id(), 1);
         }
       }
     }
-    return ids.longStream()
-        .filter(each -> PackedIds.getSiteIndex(each) != SiteTable.INITIAL_SITE)
-        .mapToObj(nodes.sites::unpack)
-        .filter(state.getVersion()::contains)
-        .toList();
+    return ids;
   }
 }

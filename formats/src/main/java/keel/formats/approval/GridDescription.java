@@ -17,15 +17,20 @@ public final class GridDescription {
   /**
    * Names each cell by its present text, so that two descriptions differ in positions only.
    *
-   * @param other the line that {@code line} is compared with; rows that both have are omitted
+   * @param other the line that {@code line} is compared with; rows that both have are omitted,
+   *     unless only their order differs
    */
   public static String describeGrid(Presenter presenter, Line line, @Nullable Line other) {
     List<String> rows = line.markup().lines().toList();
-    Set<String> otherRows = other == null ? Set.of() : Set.copyOf(other.markup().lines().toList());
+    List<String> orderedOtherRows = other == null ? List.of() : other.markup().lines().toList();
+    Set<String> otherRows = Set.copyOf(orderedOtherRows);
+    boolean hasSameRows = rows.size() == orderedOtherRows.size() && otherRows.containsAll(rows);
     StringBuilder text = new StringBuilder("Table layout.");
     text.append(" Columns: ").append(rows.getFirst().split(" ").length - 1).append('.');
     for (int index = 1; index < rows.size(); index++) {
-      if (!otherRows.contains(rows.get(index))) {
+      if (hasSameRows
+          ? !orderedOtherRows.get(index).equals(rows.get(index))
+          : !otherRows.contains(rows.get(index))) {
         StringJoiner cells = new StringJoiner("; ", " Row " + index + ": ", ".");
         List.of(rows.get(index).split("\\|")).stream()
             .skip(1)

@@ -1,9 +1,13 @@
 package keel.formats.approval;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -11,6 +15,7 @@ import keel.core.Id;
 import keel.core.Mark;
 import keel.core.NodeView;
 import keel.formats.presentation.Link;
+import keel.formats.presentation.Markup;
 import keel.formats.presentation.Presentation;
 import keel.formats.presentation.PresentedText;
 import keel.formats.presentation.Presenter;
@@ -43,6 +48,43 @@ final class LineBuilder {
           .append(']');
     }
     text = words.toString();
+    addSources(presenter);
+  }
+
+  /** Adds the nodes whose words this line prints. A reused block has lines of its own. */
+  private void addSources(Presenter presenter) {
+    if (node.attributes().isEmpty() && node.marks().isEmpty()) {
+      return;
+    }
+    NodeView reusedBlock = presenter.findReusedNode(node);
+    Set<Id> visited = new HashSet<>(Set.of(node.id()));
+    for (Deque<NodeView> pending = new ArrayDeque<>(List.of(node)); !pending.isEmpty(); ) {
+      NodeView next = pending.pop();
+      List<NodeView> sources =
+          new ArrayList<>(
+              presenter.targets.listSources(
+                  new Markup(next.type(), next.attributes(), next, true)));
+      for (Mark mark : next.marks()) {
+        sources.addAll(
+            presenter.targets.listSources(new Markup(mark.type(), mark.attributes(), next, true)));
+      }
+      if (!next.id().equals(node.id())) {
+        // Of a key's definition, only the metadata is printed.
+        presenter.tree.getChildren(next).stream()
+            .map(presenter.tree::getNode)
+            .filter(
+                child -> !next.attributes().containsKey("keys") || child.type().equals("topicmeta"))
+            .forEach(sources::add);
+      }
+      for (NodeView source : sources) {
+        if (visited.add(source.id())) {
+          targets.add(source.id());
+          if (reusedBlock == null || !reusedBlock.id().equals(source.id())) {
+            pending.push(source);
+          }
+        }
+      }
+    }
   }
 
   /** Appends the markup of {@code node}, and returns its printed words. */

@@ -5,6 +5,7 @@ import java.security.NoSuchAlgorithmException;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import keel.core.ByteWriter;
@@ -30,12 +31,16 @@ public record SectionContent(
   /** Matches no user text, since a line's markup escapes the quotation marks in values. */
   private static final Pattern PICTURE = Pattern.compile(" #picture=\"([0-9a-f]{64})\"");
 
+  /** The attributes of table commands whose whole effect the grid line of their table states. */
+  private static final Pattern GRID_ATTRIBUTE =
+      Pattern.compile(" keel-(column|last-column|moved|original-\\d+)=\"[^\"\\\\]*\"");
+
   /**
    * One node. Only {@code text} and {@code markup} are hashed.
    *
    * @param text its printed words
    * @param markup its depth, type, attributes, marks, pictures and link targets
-   * @param targets the nodes that it refers to
+   * @param targets the nodes that it refers to, and those from which it takes words
    */
   public record Line(Id node, String text, String markup, List<Id> targets) {
     private static final String SUBSECTION = "subsection ";
@@ -47,6 +52,18 @@ public record SectionContent(
 
     static Line forGrid(Id table, String layout) {
       return new Line(table, "", GRID + layout, List.of());
+    }
+
+    /** Returns whether it is from an enclosing section. */
+    public boolean isInherited() {
+      return markup.startsWith("inherited ");
+    }
+
+    /** Omits what an undone table command leaves behind, wherever a grid line replaces it. */
+    public String getHashedMarkup() {
+      return !markup.contains(" keel-") || isInherited() || markup.contains(" #footnote")
+          ? markup
+          : GRID_ATTRIBUTE.matcher(markup).replaceAll("");
     }
 
     public boolean isGrid() {
@@ -74,7 +91,7 @@ public record SectionContent(
     return Stream.concat(
             blobs.keySet().stream(),
             lines.stream()
-                .filter(line -> line.markup.startsWith("inherited "))
+                .filter(Line::isInherited)
                 .flatMap(line -> PICTURE.matcher(line.markup).results())
                 .map(match -> match.group(1)))
         .toList();
@@ -82,8 +99,20 @@ public record SectionContent(
 
   /** Returns the hash that an approval names. docs/approvals.md specifies it. */
   public static String hashLines(List<Line> lines) {
+    return hashLines(lines, Line::getHashedMarkup);
+  }
+
+  private static String hashLines(List<Line> lines, Function<Line, String> markup) {
     return HASH_VERSION
-        + hashStrings(lines.stream().flatMap(line -> Stream.of(line.text, line.markup)).toList());
+        + hashStrings(
+            lines.stream().flatMap(line -> Stream.of(line.text, markup.apply(line))).toList());
+  }
+
+  /** Returns the hashes by which a decision can name {@code lines}. Format 4 hashed all markup. */
+  public static List<String> listHashes(List<Line> lines) {
+    return lines.stream().allMatch(line -> line.getHashedMarkup().equals(line.markup))
+        ? List.of(hashLines(lines))
+        : List.of(hashLines(lines), hashLines(lines, Line::markup));
   }
 
   /** Returns the SHA-256 of {@code strings}, each as a varint length and UTF-8, in Base64url. */

@@ -2,7 +2,9 @@ package keel.formats.approval;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -24,12 +26,15 @@ import keel.formats.ShownContentHash;
 import keel.formats.approval.SectionContent.Defect;
 import keel.formats.approval.SectionContent.Line;
 import keel.formats.presentation.Grids;
+import keel.formats.presentation.HullFilter;
+import keel.formats.presentation.Hulls;
 import keel.formats.presentation.ManualTree;
 import keel.formats.presentation.Presentation;
 import keel.formats.presentation.Presenter;
 import keel.formats.presentation.Role;
 import keel.formats.presentation.TargetIndex;
 import keel.formats.xml.PictureReferences;
+import keel.formats.xml.Reserved;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the content of the sections of one state, on one thread. */
@@ -37,13 +42,16 @@ public final class SectionReader {
   /** Bounds what nested content references add to one section; past it, that is incomplete. */
   private static final int MAX_REUSED_COUNT = 100_000;
 
+  private static final String INCOMPLETE_WARNING = "inherited missing part";
+
   /** As in the HTML export. */
   private static final int MAX_REUSE_DEPTH = 50;
 
   /**
    * @param parent the node that contains or reuses it; null for the section
    * @param warning the outermost enclosing warning, or null
-   * @param isInProcedure a warning there applies to that procedure only
+   * @param procedure the nearest node around it that ends the scope of its warnings, or null
+   * @param isOmitted whether the export of this reader's hull lacks it
    */
   private record PendingNode(
       Id id,
@@ -52,7 +60,8 @@ public final class SectionReader {
       int depth,
       int reuseDepth,
       @Nullable Id warning,
-      boolean isInProcedure) {}
+      @Nullable Id procedure,
+      boolean isOmitted) {}
 
   /** Prints no numbers. */
   public final Presenter presenter;
@@ -60,9 +69,10 @@ public final class SectionReader {
   private final ManualTree tree;
 
   /** The section that was read last, and those around it, the root first. */
-  private final LinkedHashMap<Id, SectionContent> openSections = new LinkedHashMap<>();
+  private final LinkedHashMap<Id, Walk> openSections = new LinkedHashMap<>();
 
   private @Nullable TargetIndex targets;
+  private @Nullable List<SectionReader> hullReaders;
 
   /** It builds its own index of targets on demand, since an outdated one could miss a change. */
   public SectionReader(DocumentView document) {
@@ -75,21 +85,44 @@ public final class SectionReader {
     presenter = new Presenter(tree, () -> getTargets(document), /* omitsNumbers= */ true);
   }
 
+  private SectionReader(Presenter hullPresenter) {
+    tree = hullPresenter.tree;
+    presenter = hullPresenter;
+  }
+
   /** {@code section} is visible. Reading in document order reads each section once. */
   public SectionContent readSection(Id section) {
+    Walk walk = walkSection(section);
+    if (walk.content == null) {
+      walk.content = walk.createContent();
+    }
+    return walk.content;
+  }
+
+  private List<SectionReader> getHullReaders() {
+    if (hullReaders == null) {
+      hullReaders =
+          Hulls.readHulls(tree.getDocument()).names().stream()
+              .map(hull -> new SectionReader(presenter.selectHull(hull)))
+              .toList();
+    }
+    return hullReaders;
+  }
+
+  private Walk walkSection(Id section) {
     List<NodeView> path =
         tree.listPath(tree.getNode(section)).stream().filter(tree::isSection).toList();
     openSections.keySet().retainAll(path.stream().map(NodeView::id).collect(Collectors.toSet()));
-    SectionContent content = null;
+    Walk walk = null;
     for (NodeView node : path) {
       List<Line> warnings =
-          content == null
-              ? List.of()
-              : content.warningsBySubsection().getOrDefault(node.id(), List.of());
-      content =
-          openSections.computeIfAbsent(node.id(), _ -> new Walk(node, warnings).readContent());
+          walk == null ? List.of() : walk.warningsBySubsection.getOrDefault(node.id(), List.of());
+      boolean followsKey = walk != null && (walk.followsKey || walk.printsKey);
+      walk =
+          openSections.computeIfAbsent(
+              node.id(), _ -> new Walk(node, warnings, followsKey).visitNodes());
     }
-    return Objects.requireNonNull(content);
+    return Objects.requireNonNull(walk);
   }
 
   /**
@@ -156,26 +189,69 @@ public final class SectionReader {
     /** A copy of {@link #warnings}, which consecutive subsections share. */
     private List<Line> sharedWarnings;
 
+    /** They govern only the subsections in their procedure. */
+    private final Map<Id, List<Line>> warningsByProcedure = new HashMap<>(0);
+
+    private final BitSet omittedLineIndexes = new BitSet(0);
+    private @Nullable SectionContent content;
+
+    /** Whether an enclosing section has a key, which may stand for a warning in one hull only. */
+    private final boolean followsKey;
+
+    private boolean printsKey;
     private int reusedCount;
     private boolean isIncomplete;
 
-    Walk(NodeView section, List<Line> inheritedWarnings) {
+    Walk(NodeView section, List<Line> inheritedWarnings, boolean followsKey) {
+      this.followsKey = followsKey;
       this.section = section;
       warnings = new ArrayList<>(inheritedWarnings);
       sharedWarnings = inheritedWarnings;
     }
 
-    SectionContent readContent() {
+    Walk visitNodes() {
       for (Presentation.Notice notice : presenter.listInheritedNotices(section)) {
         lines.add(createConditionLine(notice, "inherited condition"));
       }
       lines.addAll(warnings);
-      pending.push(new PendingNode(section.id(), null, presenter, 0, 0, null, false));
+      isIncomplete = warnings.stream().anyMatch(line -> line.markup().equals(INCOMPLETE_WARNING));
+      pending.push(new PendingNode(section.id(), null, presenter, 0, 0, null, null, false));
       while (!pending.isEmpty()) {
         visitNode(pending.pop());
       }
       emptyWarnings.forEach(id -> defects.add(new Defect(Defect.Kind.EMPTY_WARNING, id, "")));
-      return new SectionContent(lines, warningsBySubsection, isIncomplete, defects, blobs);
+      return this;
+    }
+
+    /** Only what a line takes from another node can differ between the hulls that print it. */
+    SectionContent createContent() {
+      List<Line> allLines = new ArrayList<>(lines);
+      if (followsKey || lines.stream().anyMatch(line -> !line.targets().isEmpty())) {
+        for (SectionReader reader : getHullReaders()) {
+          HullFilter filter = reader.presenter.hullFilter;
+          if (filter.findExcludedAncestor(section) == null) {
+            Walk variant = reader.walkSection(section.id());
+            List<Line> differing =
+                HullVariants.listDifferences(
+                    String.valueOf(filter.hull), lines, variant.lines, variant.omittedLineIndexes);
+            if (!differing.isEmpty()) {
+              allLines.addAll(differing);
+              isIncomplete |= variant.isIncomplete;
+              variant.blobs.forEach(blobs::putIfAbsent);
+              variant.defects.stream()
+                  .filter(
+                      each ->
+                          defects.stream()
+                              .noneMatch(
+                                  known ->
+                                      known.kind() == each.kind()
+                                          && known.node().equals(each.node())))
+                  .forEachOrdered(defects::add);
+            }
+          }
+        }
+      }
+      return new SectionContent(allLines, warningsBySubsection, isIncomplete, defects, blobs);
     }
 
     private void visitNode(PendingNode next) {
@@ -184,11 +260,12 @@ public final class SectionReader {
         lines.add(Line.forSubsection(node.id(), next.depth));
         sharedWarnings =
             sharedWarnings.size() == warnings.size() ? sharedWarnings : List.copyOf(warnings);
-        warningsBySubsection.put(node.id(), sharedWarnings);
+        warningsBySubsection.put(
+            node.id(), next.procedure == null ? sharedWarnings : listWarningsInProcedure(next));
         return;
       } else if (next.reuseDepth > MAX_REUSE_DEPTH
           || (next.reuseDepth > 0 && ++reusedCount > MAX_REUSED_COUNT)) {
-        markIncomplete(section.id(), "reused content includes itself, or is too large");
+        markIncomplete(next, section.id(), "reused content includes itself, or is too large");
         return;
       }
       Presentation presentation = next.presenter.presentNode(node);
@@ -201,20 +278,33 @@ public final class SectionReader {
         warning = node.id();
         emptyWarnings.add(warning);
       }
-      if (warning != null && (!presentation.formatText().isBlank() || !builder.blobs.isEmpty())) {
+      boolean isHidden =
+          !next.presenter.isPrintedContent(node) && !node.attributes().containsKey(Reserved.LABEL);
+      // A hull's export retains the warnings of what it excludes.
+      boolean isOmitted =
+          warning == null
+              ? next.isOmitted || !isPrinted || next.presenter.hullFilter.isExcluded(node)
+              : isHidden || (next.warning != null && next.isOmitted);
+      printsKey |= isPrinted && line.markup().contains("keyref=\"");
+      omittedLineIndexes.set(lines.size() - 1, isOmitted);
+      if (warning != null
+          && !isOmitted
+          && (!presentation.formatText().isBlank() || !builder.blobs.isEmpty())) {
         emptyWarnings.remove(warning);
       }
-      if (!next.isInProcedure
-          && (warning != null
-              || presentation.notices().stream().anyMatch(each -> each.role() != Role.NOTE))) {
+      if (warning != null
+          || presentation.notices().stream().anyMatch(each -> each.role() != Role.NOTE)) {
         if (next.warning == null) {
           addEnclosingConditions(next);
         }
-        warnings.add(
-            new Line(node.id(), line.text(), "inherited " + line.markup(), line.targets()));
+        getGoverningLines(next)
+            .add(new Line(node.id(), line.text(), "inherited " + line.markup(), line.targets()));
       }
       if (node.state() != NodeState.LIVE) {
-        markIncomplete(node.id(), line.text());
+        markIncomplete(next, node.id(), line.text());
+        if (next.warning == null && warning != null) {
+          getGoverningLines(next).add(new Line(node.id(), "", INCOMPLETE_WARNING, List.of()));
+        }
       }
       if (isPrinted) {
         addDefects(node, builder, line.text());
@@ -226,7 +316,22 @@ public final class SectionReader {
               Line.forGrid(table.id(), ShownContentHash.formatLayout(Grids.readGrid(tree, table))));
         }
       }
-      pushSuccessors(node, presentation, next, warning);
+      pushSuccessors(node, presentation, next, warning, isOmitted);
+    }
+
+    /** Returns the list of the lines that govern the subsections after {@code node}. */
+    private List<Line> getGoverningLines(PendingNode node) {
+      return node.procedure == null
+          ? warnings
+          : warningsByProcedure.computeIfAbsent(node.procedure, _ -> new ArrayList<>());
+    }
+
+    private List<Line> listWarningsInProcedure(PendingNode subsection) {
+      List<Line> governing = new ArrayList<>(warnings);
+      for (PendingNode outer = subsection.parent; outer != null; outer = outer.parent) {
+        governing.addAll(warningsByProcedure.getOrDefault(outer.id, List.of()));
+      }
+      return governing;
     }
 
     /** Subsections print the conditions between this section and {@code warning} with it. */
@@ -236,7 +341,8 @@ public final class SectionReader {
           outer = outer.parent) {
         for (Presentation.Notice notice :
             outer.presenter.listConditionNotices(tree.getNode(outer.id))) {
-          warnings.add(createConditionLine(notice, "inherited condition of " + warning.id));
+          getGoverningLines(warning)
+              .add(createConditionLine(notice, "inherited condition of " + warning.id));
         }
       }
     }
@@ -250,8 +356,15 @@ public final class SectionReader {
     }
 
     private void pushSuccessors(
-        NodeView node, Presentation presentation, PendingNode next, @Nullable Id warning) {
-      boolean isInProcedure = next.isInProcedure || presentation.role() == Role.STEPS;
+        NodeView node,
+        Presentation presentation,
+        PendingNode next,
+        @Nullable Id warning,
+        boolean isOmitted) {
+      Id procedure =
+          next.depth > 0 && warning == null && next.presenter.warnings.endsScope(node)
+              ? node.id()
+              : next.procedure;
       for (Id child : tree.getChildren(node).reversed()) {
         pending.push(
             new PendingNode(
@@ -261,7 +374,8 @@ public final class SectionReader {
                 next.depth + 1,
                 next.reuseDepth,
                 warning,
-                isInProcedure));
+                procedure,
+                isOmitted));
       }
       if (presentation.reusedNode() != null) {
         List<Id> sources = new ArrayList<>(next.presenter.listFurtherReusedNodes(node));
@@ -276,7 +390,8 @@ public final class SectionReader {
                   next.depth + 1,
                   next.reuseDepth + 1,
                   warning,
-                  isInProcedure));
+                  procedure,
+                  isOmitted));
         }
       }
     }
@@ -294,8 +409,12 @@ public final class SectionReader {
       }
     }
 
-    private void markIncomplete(Id node, String text) {
-      if (!isIncomplete) {
+    private void markIncomplete(PendingNode position, Id node, String text) {
+      if (position.warning != null) {
+        getGoverningLines(position)
+            .add(new Line(position.warning, "", INCOMPLETE_WARNING, List.of()));
+      }
+      if (defects.stream().noneMatch(each -> each.kind() == Defect.Kind.MISSING_PART)) {
         defects.add(new Defect(Defect.Kind.MISSING_PART, node, text));
       }
       isIncomplete = true;

@@ -108,6 +108,10 @@ public final class BodyRenderer {
   private final Deque<Task> tasks = new ArrayDeque<>();
   private final Map<Id, Table> reusedTables = new HashMap<>();
   private long remainingReusedCount;
+  private String lastStatus = "";
+
+  /** The subsection that has just ended, until the content of its parent resumes. */
+  private @Nullable NodeView endedSection;
 
   /** {@code maxReusedCount} bounds the nodes that nested content references can generate. */
   public BodyRenderer(Presenter presenter, Page page, XmlHandler output, long maxReusedCount) {
@@ -206,6 +210,15 @@ public final class BodyRenderer {
     pushReusedRange(node, context);
     Presentation presentation = context.presenter.presentNode(node).replaceNumber(number);
     Role role = presentation.role();
+    if (role != Role.SECTION && (role != Role.OTHER || hasOwnContent(node, presentation))) {
+      renderResumedStatus(context);
+    } else if (role == Role.SECTION
+        && context.reuseDepth == 0
+        && !page.isOnlyLinked(node)
+        && tree.isSection(node)) {
+      endedSection = null;
+      tasks.push(() -> endedSection = node);
+    }
     String tag = selectTag(node, role, context.parentTag);
     if (tag.equals("div") || tag.equals("section")) {
       openCellIfInTable(context.parentTag);
@@ -331,7 +344,8 @@ public final class BodyRenderer {
       texts.renderFootnotes(presentation.title());
     }
     if (level > 0 && presentation.role() == Role.SECTION && context.reuseDepth == 0) {
-      texts.writeElement("p", "version approval", page.formatStatus(node));
+      lastStatus = page.formatStatus(node);
+      texts.writeElement("p", "version approval", lastStatus);
     }
     for (Presentation.Notice notice : presentation.notices()) {
       texts.writeElement("p", Json.getPublicName(notice.role()), notice.text());
@@ -339,6 +353,27 @@ public final class BodyRenderer {
     texts.renderLine(presentation, enclosesChildren(node));
     for (String note : page.listConflictNotes(node)) {
       texts.writeElement("p", "conflict", note);
+    }
+  }
+
+  /** Content after a subsection must not read as if it had the status of that subsection. */
+  private void renderResumedStatus(Context context) throws IOException {
+    NodeView ended = endedSection;
+    endedSection = null;
+    if (ended == null || ended.parent() == null || lastStatus.isEmpty()) {
+      return;
+    }
+    NodeView section = tree.findSection(tree.getNode(ended.parent()));
+    String status = page.formatStatus(section);
+    if (!status.equals(lastStatus)) {
+      lastStatus = status;
+      String text =
+          (PageHeader.formatHeading(presenter, section) + " (continued): " + status).strip();
+      if (isTableStructure(context.parentTag)) {
+        tasks.push(() -> renderNotice("version continued", text, context));
+      } else {
+        texts.writeElement("p", "version continued", text);
+      }
     }
   }
 

@@ -105,6 +105,28 @@ public final class Targets {
     return findByUri(reference, "conkeyref", "conref");
   }
 
+  /**
+   * Returns the nodes from which the DITA {@code element} takes content: the definitions of its
+   * keys, what it reuses, and what is pushed to it.
+   */
+  public List<NodeView> listSources(Markup element) {
+    List<NodeView> sources = new ArrayList<>(0);
+    for (String attribute : List.of("keyref", "conkeyref")) {
+      sources.addAll(listKeyDefinitions(element, attribute));
+    }
+    Target reused = ReferencePresenter.isReuse(element) ? findReused(element) : null;
+    if (reused != null) {
+      sources.add(reused.node());
+    }
+    if (XmlNode.findXmlId(element.attributes()) != null
+        && tree.isDita(element.holder())
+        && !tree.isSection(element.holder())
+        && !tree.isReferencedTopic(element.holder())) {
+      sources.addAll(listPushedNodes(element.holder()));
+    }
+    return sources;
+  }
+
   /** Returns the elements whose {@code conaction} applies to {@code target} or its text. */
   List<NodeView> listPushedNodes(NodeView target) {
     if (reuseKeyScope != null) {

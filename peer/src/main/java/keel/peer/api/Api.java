@@ -15,6 +15,7 @@ import keel.peer.api.admin.NetworkResource;
 import keel.peer.api.admin.StatusResource;
 import keel.peer.api.context.ApiContext;
 import keel.peer.api.context.CheckedStates;
+import keel.peer.api.context.EditRouter;
 import keel.peer.api.control.ControlApi;
 import keel.peer.api.edit.BlobResource;
 import keel.peer.api.edit.EditSubmissionResource;
@@ -35,6 +36,7 @@ import keel.peer.api.release.ReleaseApi;
 import keel.peer.api.review.ReviewApi;
 import keel.peer.http.Handler;
 import keel.peer.http.Router;
+import keel.peer.people.Role;
 import keel.storage.directory.DataDirectory;
 
 /** The table of routes. */
@@ -45,7 +47,10 @@ public final class Api {
   public static Router createRouter(ApiContext context, Path dataDirectory) {
     Router router = new Router();
     UnaryOperator<Handler> withRetry = handler -> new MemoryAreaRetry(context.replica(), handler);
-    router.addRoute(POST, "/edits", withRetry.apply(new EditSubmissionResource(context)));
+    EditRouter editRouter = new EditRouter(router, context);
+    EditSubmissionResource submissions = new EditSubmissionResource(context);
+    editRouter.addRoute(
+        "/edits", Role.AUTHOR, withRetry.apply(submissions), submissions::repeatReply);
     EditVisibilityResource visibility = new EditVisibilityResource(context.replica());
     router.addRoute(GET, "/edits/{id}", visibility::awaitEdit);
     router.addRoute(POST, "/edits/missing", visibility::listMissingEdits);
@@ -55,19 +60,28 @@ public final class Api {
     router.addRoute(GET, "/export", withRetry.apply(exports::sendExport));
     router.addRoute(GET, "/export/digest", withRetry.apply(exports::sendDigest));
     ImportResource imports = new ImportResource(context, dataDirectory);
-    router.addRoute(POST, "/import", withRetry.apply(imports));
-    router.addRoute(
-        POST, "/import/file", withRetry.apply(new FileImportResource(context, imports)));
+    editRouter.addRoute("/import", Role.AUTHOR, withRetry.apply(imports), imports::sendReceipt);
+    FileImportResource fileImports = new FileImportResource(context, imports);
+    editRouter.addRoute(
+        "/import/file", Role.AUTHOR, withRetry.apply(fileImports), fileImports::repeatReply);
     router.addRoute(GET, "/import", withRetry.apply(imports::checkTarget));
     router.addRoute(GET, "/status", new StatusResource(context));
     RecoveryResource recovery = new RecoveryResource(context);
     router.addRoute(GET, "/memory", withRetry.apply(recovery::listMemoryArea));
     router.addRoute(GET, "/nodes/{id}/history", withRetry.apply(recovery::listVersions));
-    router.addRoute(POST, "/nodes/{id}/revert", withRetry.apply(recovery::revertNode));
+    editRouter.addRoute(
+        "/nodes/{id}/revert",
+        Role.AUTHOR,
+        withRetry.apply(recovery::revertNode),
+        (exchange, first) -> submissions.sendReceipt(exchange, first, /* listsSkipped= */ false));
 
     PresentationQueries queries = new PresentationQueries(context);
     router.addRoute(GET, "/pages/{id}", withRetry.apply(new PageResource(context, queries)));
-    router.addRoute(POST, "/tables/{id}/edits", new TableEditResource(context));
+    editRouter.addRoute(
+        "/tables/{id}/edits",
+        Role.AUTHOR,
+        new TableEditResource(context),
+        TableEditResource::sendReceipt);
     BlobResource blobs = new BlobResource(context);
     router.addRoute(POST, "/blobs", blobs::storeBlob);
     router.addRoute(GET, "/blobs/{id}", blobs::sendBlob);
@@ -85,12 +99,14 @@ public final class Api {
     router.addRoute(POST, "/exchange/segments", files::storeSegments);
     router.addRoute(POST, "/exchange/imports", files::startImport);
     router.addRoute(GET, "/exchange/jobs/{id}", files::sendJob);
-    ReviewApi.addRoutes(router, context, queries, new DataDirectory(dataDirectory));
+    ReviewApi.addRoutes(router, editRouter, context, queries, new DataDirectory(dataDirectory));
     CheckedStates checkedStates = new CheckedStates(context.network());
-    ReleaseApi.addRoutes(router, context, queries, checkedStates, new DataDirectory(dataDirectory));
-    PeopleApi.addRoutes(router, context, new DataDirectory(dataDirectory));
-    ControlApi.addRoutes(router, context, queries, checkedStates, new DataDirectory(dataDirectory));
-    EditorApi.addRoutes(router, context, queries);
+    ReleaseApi.addRoutes(
+        router, editRouter, context, queries, checkedStates, new DataDirectory(dataDirectory));
+    PeopleApi.addRoutes(router, editRouter, context, new DataDirectory(dataDirectory));
+    ControlApi.addRoutes(
+        router, editRouter, context, queries, checkedStates, new DataDirectory(dataDirectory));
+    EditorApi.addRoutes(router, editRouter, context, queries);
     return router;
   }
 }

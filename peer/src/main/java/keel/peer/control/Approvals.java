@@ -5,6 +5,7 @@ import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import keel.core.Conflict;
 import keel.core.Id;
@@ -25,6 +27,7 @@ import keel.formats.approval.SectionContent;
 import keel.formats.approval.SectionReader;
 import keel.formats.presentation.ManualTree;
 import keel.formats.xml.ConflictNotes;
+import keel.formats.xml.Reserved;
 import keel.peer.people.People;
 import org.jspecify.annotations.Nullable;
 
@@ -49,8 +52,36 @@ public final class Approvals {
    *
    * @param decisions the authentic ones that no authentic one supersedes, the oldest first
    * @param requests those that no valid decision has answered
+   * @param decisionsById all authentic ones
    */
-  public record Review(List<Decision> decisions, List<Message> requests) {
+  public record Review(
+      List<Decision> decisions, List<Message> requests, Map<String, Decision> decisionsById) {
+    /** Returns the open rejections and withdrawals. */
+    public List<Decision> listObjections() {
+      return decisions.stream()
+          .filter(each -> each.leaf().verdict() != Decision.Verdict.APPROVED)
+          .toList();
+    }
+
+    /**
+     * Returns the hashes of the rejected contents that the signer of {@code approval} did not know
+     * of. An approval supersedes all that its computer holds, directly or not.
+     */
+    Set<String> listUnseenRejections(Decision approval) {
+      Map<String, Decision> unseen = new HashMap<>(decisionsById);
+      for (Deque<String> pending = new ArrayDeque<>(List.of(approval.id())); !pending.isEmpty(); ) {
+        Decision seen = unseen.remove(pending.pop());
+        if (seen != null) {
+          pending.addAll(seen.leaf().supersededIds());
+        }
+      }
+      return unseen.values().stream()
+          .map(Decision::leaf)
+          .filter(leaf -> leaf.verdict() == Decision.Verdict.REJECTED)
+          .map(Decision.Leaf::contentHash)
+          .collect(Collectors.toSet());
+    }
+
     public List<Decision> listDecisions(Decision.Verdict verdict) {
       return decisions.stream().filter(each -> each.leaf().verdict() == verdict).toList();
     }
@@ -70,6 +101,7 @@ public final class Approvals {
   private final Map<Id, List<Id>> subsections = new HashMap<>();
 
   private @Nullable Set<Id> disputedNodes;
+  private final Set<Id> sectionsWithDisputedWarning = new HashSet<>();
 
   /** Reads with the conflict notes of an export. Null if no conflict is over a value. */
   private @Nullable SectionReader annotatingReader;
@@ -203,9 +235,13 @@ public final class Approvals {
         .anyMatch(line -> disputed.contains(line.node()) && !line.isSubsection())) {
       return "it has an open conflict";
     }
+    if (listPathIds(section).stream()
+        .anyMatch(each -> !each.equals(section) && sectionsWithDisputedWarning.contains(each))) {
+      return "a deleted warning of an enclosing section has an open conflict";
+    }
     return annotatingReader != null
             && !annotatingReader.readSection(section).lines().equals(content.lines())
-        ? "it refers to a title or text that has an open conflict"
+        ? "a title, text or condition that it takes from elsewhere has an open conflict"
         : null;
   }
 
@@ -241,7 +277,8 @@ public final class Approvals {
         requests.add(Message.fromFields(annotation.id(), fields));
       }
     }
-    for (Decision decision : List.copyOf(decisionsById.values())) {
+    Map<String, Decision> allById = Map.copyOf(decisionsById);
+    for (Decision decision : allById.values()) {
       // An invalid decision still ends an approval, as an invalid grant still removes roles.
       decision.leaf().supersededIds().forEach(decisionsById::remove);
       requests.removeIf(
@@ -256,18 +293,19 @@ public final class Approvals {
                 Comparator.<Decision>comparingLong(each -> each.statement().timeMillis())
                     .thenComparing(Decision::id))
             .toList(),
-        requests);
+        requests,
+        allById);
   }
 
   private OwnStatus computeOwnStatus(Id section) {
     Review review = readReview(section);
-    Set<String> rejectedHashes =
-        review.listDecisions(Decision.Verdict.REJECTED).stream()
-            .map(each -> each.leaf().contentHash())
-            .collect(Collectors.toSet());
+
     List<Decision> approvals =
         review.listDecisions(Decision.Verdict.APPROVED).stream()
-            .filter(each -> !rejectedHashes.contains(each.leaf().contentHash()) && isInEffect(each))
+            .filter(
+                each ->
+                    !review.listUnseenRejections(each).contains(each.leaf().contentHash())
+                        && isInEffect(each))
             .toList();
     if (approvals.isEmpty()) {
       return new OwnStatus(Status.DRAFT, null);
@@ -278,9 +316,11 @@ public final class Approvals {
       return new OwnStatus(Status.CHANGED, approvals.getLast());
     }
     SectionContent content = reader.readSection(section);
-    String hash = SectionContent.hashLines(content.lines());
+    List<String> hashes = SectionContent.listHashes(content.lines());
     for (Decision approval : approvals.reversed()) {
-      if (approval.leaf().contentHash().equals(hash) && findObstacle(section, content) == null) {
+      if (hashes.contains(approval.leaf().contentHash())
+          && Collections.disjoint(hashes, review.listUnseenRejections(approval))
+          && findObstacle(section, content) == null) {
         subsections.put(section, List.copyOf(content.warningsBySubsection().keySet()));
         return new OwnStatus(Status.APPROVED, approval);
       }
@@ -290,7 +330,7 @@ public final class Approvals {
 
   /**
    * A conflict of a deleted node counts for its nearest visible ancestor. The first call also
-   * initializes {@link #annotatingReader}.
+   * initializes {@link #annotatingReader} and {@link #sectionsWithDisputedWarning}.
    */
   private Set<Id> getDisputedNodes() {
     if (disputedNodes == null) {
@@ -301,8 +341,18 @@ public final class Approvals {
           valueConflicts.computeIfAbsent(conflict.node(), _ -> new ArrayList<>()).add(conflict);
         }
         NodeView node = tree.getNode(conflict.node());
+        boolean isDeletedWarning = false;
         while (!node.state().isVisible()) {
+          isDeletedWarning =
+              (isDeletedWarning || reader.presenter.warnings.isWarning(node))
+                  && !reader.presenter.warnings.endsScope(node);
           node = tree.getNode(Objects.requireNonNull(node.parent()));
+        }
+        if (isDeletedWarning
+            && tree.listPath(node).reversed().stream()
+                .takeWhile(each -> !tree.isSection(each))
+                .noneMatch(reader.presenter.warnings::endsScope)) {
+          sectionsWithDisputedWarning.add(tree.findSection(node).id());
         }
         disputedNodes.add(node.id());
       }
@@ -311,10 +361,31 @@ public final class Approvals {
             new SectionReader(
                 snapshot,
                 node ->
-                    ConflictNotes.annotateNode(
-                        node, valueConflicts.getOrDefault(node.id(), List.of())));
+                    markDisputedValues(node, valueConflicts.getOrDefault(node.id(), List.of())));
       }
     }
     return disputedNodes;
+  }
+
+  /** Also alters each disputed attribute, so that every line that depends on one changes. */
+  private static NodeView markDisputedValues(NodeView stored, List<Conflict> conflicts) {
+    if (conflicts.isEmpty()) {
+      return stored;
+    }
+    NodeView node = ConflictNotes.annotateNode(stored, conflicts);
+    Map<String, String> attributes = new TreeMap<>(node.attributes());
+    conflicts.stream()
+        .map(Conflict::attribute)
+        .filter(name -> name != null && !name.startsWith(Reserved.PREFIX))
+        .forEach(name -> attributes.merge(name, "disputed", String::concat));
+    return new NodeView(
+        node.id(),
+        node.parent(),
+        node.type(),
+        node.label(),
+        node.text(),
+        attributes,
+        node.marks(),
+        node.state());
   }
 }

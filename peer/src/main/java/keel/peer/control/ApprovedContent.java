@@ -26,19 +26,22 @@ import org.jspecify.annotations.Nullable;
  * What an approver saw of one section. It is attached to the approval's edit, so it arrives with
  * the history, and no status depends on it.
  *
- * @param seenIds for each site, the highest of the {@link ContentIds} of those lines
+ * @param seenIds for each site, the highest of the {@link ContentIds} of those lines and of the
+ *     positions of their section and its ancestors
  */
 record ApprovedContent(List<Line> lines, Version seenIds) {
-  static ApprovedContent fromLines(StateView state, List<Line> lines) {
+  static ApprovedContent fromLines(StateView state, List<Line> lines, List<Id> path) {
     FixedVersion.Builder seenIds = new FixedVersion.Builder();
-    for (Line line : lines) {
-      listContentIds(state, line).forEach(id -> seenIds.accept(id.site(), id.counter()));
-    }
+    Stream.concat(
+            lines.stream().map(line -> listContentIds(state, line)),
+            path.stream().map(id -> ContentIds.listPositionIds(state, id)))
+        .flatMap(List::stream)
+        .forEach(range -> seenIds.accept(range.last().site(), range.last().counter()));
     return new ApprovedContent(lines, seenIds.build());
   }
 
-  /** Includes the ids of the targets of {@code line}, whose titles it may print. */
-  static List<Id> listContentIds(StateView state, Line line) {
+  /** Includes the ids of the targets of {@code line}, which it may print. */
+  static List<ContentIds.Range> listContentIds(StateView state, Line line) {
     return Stream.concat(Stream.of(line.node()), line.targets().stream())
         .flatMap(node -> ContentIds.listIds(state, node).stream())
         .toList();
@@ -103,7 +106,7 @@ record ApprovedContent(List<Line> lines, Version seenIds) {
       }
       ApprovedContent content = batch.get(approval.leaf().section());
       return content != null
-              && SectionContent.hashLines(content.lines).equals(approval.leaf().contentHash())
+              && SectionContent.listHashes(content.lines).contains(approval.leaf().contentHash())
           ? content
           : null;
     }

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import keel.core.Id;
+import keel.core.view.ContentIds;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param encodedRange see {@link AnchoredRanges}; empty for a comment on the whole node
  * @param quote the text of that range at the time of the comment
  * @param addressees the author fields of those who had written the node
+ * @param unresolvedIds the content ids of the node whose edits the commenting peer lacked
  * @param resolution the latest one, or null while a message is open that no resolver had seen
  */
 public record CommentThread(
@@ -21,6 +23,7 @@ public record CommentThread(
     String encodedRange,
     String quote,
     List<String> addressees,
+    List<ContentIds.Range> unresolvedIds,
     @Nullable Proposal proposal,
     @Nullable Message resolution) {
   static final char ID_SEPARATOR = '_';
@@ -37,9 +40,10 @@ public record CommentThread(
   }
 
   /** Returns whether {@code isOwn} accepts a participant or addressee, or a message has "@name". */
-  public boolean concernsPerson(String name, Predicate<String> isOwn) {
+  public boolean concernsPerson(String name, Predicate<String> isOwn, EditAuthors authors) {
     Pattern mention = Pattern.compile("(?iu)@" + Pattern.quote(name) + "(?![\\p{L}\\p{N}])");
     return addressees.stream().anyMatch(isOwn)
+        || authors.listAuthors(unresolvedIds).stream().anyMatch(isOwn)
         || messages.stream()
             .anyMatch(
                 each -> isOwn.test(each.encodedAuthor()) || mention.matcher(each.text()).find());

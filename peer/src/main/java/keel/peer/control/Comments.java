@@ -10,18 +10,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import keel.core.Id;
 import keel.core.NodeState;
 import keel.core.NodeView;
 import keel.core.Operation;
 import keel.core.view.AnchoredRanges;
 import keel.core.view.Annotations;
+import keel.core.view.ContentIds;
 import keel.core.view.StateView;
 import keel.peer.access.Encodings;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the comments of one state, and plans the operations that add to them. */
 public record Comments(StateView state) {
+  private static final Pattern ID_RANGE = Pattern.compile("(\\S+) (\\d{1,7})");
   private static final String COMMENT = "comment";
   private static final String REPLY = "reply";
   private static final String RESOLUTION = "resolution";
@@ -79,30 +83,55 @@ public record Comments(StateView state) {
         : null;
   }
 
-  /** An empty {@code range} stands for its whole node, and has no {@code replacement}. */
+  /**
+   * What a comment is about. An empty {@code text} stands for the whole node.
+   *
+   * @param isCurrent whether its writer saw the present text of {@code node}
+   */
+  public record Quote(Id node, String encodedRange, String text, boolean isCurrent) {}
+
+  /**
+   * A {@code replacement} in a text that has changed since its writer saw it is never applicable.
+   */
   public Operation planComment(
       String encodedAuthor,
       String text,
-      AnchoredRanges.Range range,
+      Quote quote,
       @Nullable String replacement,
-      List<String> addressees) {
-    NodeView node = state.getNode(range.node());
+      EditAuthors authors) {
+    List<ContentIds.Range> ids = ContentIds.listIds(state, quote.node);
+    String paragraphHash = quote.isCurrent ? hashParagraph(state.getNode(quote.node)) : "outdated";
     return new Operation.Annotate(
-        node.id(),
+        quote.node,
         Message.encodeFields(COMMENT, encodedAuthor, text)
             + Fields.joinFields(
-                range.from() == range.to() ? "" : AnchoredRanges.encodeRange(state, range),
-                node.text().substring(range.from(), range.to()),
-                addressees,
-                replacement == null ? "" : hashParagraph(node),
-                replacement == null ? "" : replacement));
+                quote.encodedRange,
+                quote.text,
+                authors.listAuthors(ids),
+                replacement == null ? "" : paragraphHash,
+                replacement == null ? "" : replacement,
+                authors.listUnresolved(ids).stream()
+                    .map(each -> each.last() + " " + each.length())
+                    .toList()));
+  }
+
+  private static List<ContentIds.Range> parseIdRanges(String joined) {
+    List<ContentIds.Range> ranges = new ArrayList<>();
+    for (String field : Fields.splitFields(joined)) {
+      Matcher parts = ID_RANGE.matcher(field);
+      Id last = parts.matches() ? Id.parse(parts.group(1)) : null;
+      if (last != null) {
+        ranges.add(new ContentIds.Range(last, Integer.parseInt(parts.group(2))));
+      }
+    }
+    return ranges;
   }
 
   public static Operation planReply(CommentThread thread, String encodedAuthor, String text) {
     return new Operation.Annotate(
         thread.holder(),
         Message.encodeFields(REPLY, encodedAuthor, text)
-            + Fields.joinFields(thread.messages().getFirst().id()));
+            + Fields.joinFields(thread.messages().getFirst().id(), thread.messages().size()));
   }
 
   /** {@code seenIds} are the ids of the messages that the resolver saw. */
@@ -117,6 +146,7 @@ public record Comments(StateView state) {
   private List<CommentThread> readThreads(Id holder) {
     Map<Message, List<String>> comments = new LinkedHashMap<>();
     Map<String, List<Message>> repliesByThread = new HashMap<>();
+    Map<Id, Long> seenCountsByReply = new HashMap<>();
     Map<String, List<Message>> resolutionsByThread = new HashMap<>();
     Set<String> resolvedIds = new HashSet<>();
     for (Annotations.Annotation annotation : new Annotations(state).listAnnotations(holder)) {
@@ -128,6 +158,8 @@ public record Comments(StateView state) {
       if (fields.getFirst().equals(COMMENT) && rest.size() >= 5) {
         comments.put(Message.fromFields(annotation.id(), fields), rest);
       } else if (fields.getFirst().equals(REPLY)) {
+        seenCountsByReply.put(
+            annotation.id(), rest.size() > 1 ? Fields.parseNumber(rest.get(1)) : 0);
         repliesByThread
             .computeIfAbsent(rest.getFirst(), _ -> new ArrayList<>())
             .add(Message.fromFields(annotation.id(), fields));
@@ -143,7 +175,11 @@ public record Comments(StateView state) {
         (comment, rest) -> {
           String id = comment.id().toString();
           List<Message> messages = new ArrayList<>(repliesByThread.getOrDefault(id, List.of()));
-          messages.sort(Message.CHRONOLOGICAL_ORDER);
+          // A reply follows those that its computer held, whatever the clocks say.
+          messages.sort(
+              Comparator.<Message>comparingLong(
+                      each -> seenCountsByReply.getOrDefault(each.id(), 0L))
+                  .thenComparing(Message.CHRONOLOGICAL_ORDER));
           messages.addFirst(comment);
           boolean isResolved =
               messages.stream().allMatch(each -> resolvedIds.contains(each.id().toString()));
@@ -154,6 +190,7 @@ public record Comments(StateView state) {
                   rest.get(0),
                   rest.get(1),
                   Fields.splitFields(rest.get(2)),
+                  parseIdRanges(rest.size() > 5 ? rest.get(5) : ""),
                   rest.get(3).isEmpty()
                       ? null
                       : new CommentThread.Proposal(rest.get(4), rest.get(3)),

@@ -43,6 +43,7 @@ public record Decision(String id, Id annotationId, Leaf leaf, Statement statemen
    *
    * @param contentHash what the approver saw
    * @param supersededIds the decisions and requests of {@code section} that it ends
+   * @param title that of {@code section} when it was signed; null before format 5
    */
   public record Leaf(
       Id section,
@@ -50,10 +51,17 @@ public record Decision(String id, Id annotationId, Leaf leaf, Statement statemen
       String contentHash,
       String reason,
       List<String> supersededIds,
-      boolean isSelfApproval) {
+      boolean isSelfApproval,
+      @Nullable String title) {
     private String encodeFields() {
       return Fields.joinFields(
-          section, verdict.name(), contentHash, reason, supersededIds, isSelfApproval);
+          section,
+          verdict.name(),
+          contentHash,
+          reason,
+          supersededIds,
+          isSelfApproval,
+          Objects.requireNonNull(title));
     }
   }
 
@@ -134,7 +142,8 @@ public record Decision(String id, Id annotationId, Leaf leaf, Statement statemen
             leaf.get(2),
             leaf.get(3),
             Fields.splitFields(leaf.get(4)),
-            Boolean.parseBoolean(leaf.get(5))),
+            Boolean.parseBoolean(leaf.get(5)),
+            leaf.size() > 6 ? leaf.get(6) : null),
         statement);
   }
 

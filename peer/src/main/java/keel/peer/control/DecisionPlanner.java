@@ -13,6 +13,7 @@ import keel.core.Operation;
 import keel.formats.approval.SectionContent;
 import keel.formats.presentation.Presenter;
 import keel.peer.access.AccessException;
+import keel.peer.people.Person;
 import keel.peer.people.PersonalSigner;
 import keel.storage.StoredEdits;
 
@@ -24,7 +25,8 @@ public record DecisionPlanner(
 
   /**
    * Visits the sections that the decision covers, and returns the hash that a request names. That
-   * of several sections includes which need an approval, since only those are displayed.
+   * of several sections includes which need an approval, since only those are displayed. It
+   * includes the open rejections and withdrawals, which a decision ends.
    */
   public String hashSections(BiConsumer<Id, SectionContent> visitor) {
     List<String> hashes = new ArrayList<>();
@@ -36,6 +38,7 @@ public record DecisionPlanner(
                   && (!id.equals(section) || !content.warningsBySubsection().isEmpty());
           boolean isOmitted = isSeveral && !needsApproval(id);
           hashes.add(SectionContent.hashLines(content.lines()) + (isOmitted ? " approved" : ""));
+          approvals.readReview(id).listObjections().forEach(each -> hashes.add(each.id()));
           visitor.accept(id, content);
           return includesSubsections;
         });
@@ -74,33 +77,52 @@ public record DecisionPlanner(
     List<List<Operation>> planned = new ArrayList<>();
     List<Decision.Leaf> leaves = new ArrayList<>();
     Map<Id, ApprovedContent> contents = new LinkedHashMap<>();
-    for (Id id : verdict == Decision.Verdict.REJECTED ? List.of(section) : sections) {
+    // A rejection is about the changes, if there are any, and keeps the other sections approved.
+    boolean rejectsChanges =
+        verdict == Decision.Verdict.REJECTED && !sections.stream().allMatch(this::isApproved);
+    for (Id id : sections) {
       Approvals.Review review = approvals.readReview(id);
       SectionContent content = approvals.reader.readSection(id);
-      if (!hasEffect(verdict, id, review)) {
+      boolean keepsApproval = rejectsChanges && isApproved(id);
+      if (!hasEffect(verdict, id, review)
+          || (keepsApproval && !id.equals(section) && review.requests().isEmpty())) {
         continue;
       }
+      // The hash of all sections is that of no content, so it only records the reason and answers
+      // requests.
+      List<String> contentHashes =
+          keepsApproval ? List.of(hash) : SectionContent.listHashes(content.lines());
       boolean isSelfApproval = false;
       if (verdict == Decision.Verdict.APPROVED) {
         checkObstacles(id, storedBlobs);
         contents.put(
             id,
             ApprovedContent.fromLines(
-                approvals.reader.presenter.tree.getDocument(), content.lines()));
+                approvals.reader.presenter.tree.getDocument(),
+                content.lines(),
+                approvals.listPathIds(id)));
         isSelfApproval =
-            differences.listAuthors(id, content.lines()).stream()
-                .anyMatch(
-                    author -> signer.person().id().equals(approvals.people.findAuthorId(author)));
+            review.decisions().stream()
+                    .anyMatch(
+                        each ->
+                            each.leaf().isSelfApproval()
+                                && contentHashes.contains(each.leaf().contentHash())
+                                && isSignedBy(each, signer.person()))
+                || differences.listAuthors(id, content.lines()).stream()
+                    .anyMatch(
+                        author ->
+                            signer.person().id().equals(approvals.people.findAuthorId(author)));
       }
-      String contentHash = SectionContent.hashLines(content.lines());
+      Presenter presenter = approvals.reader.presenter;
       leaves.add(
           new Decision.Leaf(
               id,
               verdict,
-              contentHash,
+              contentHashes.getFirst(),
               reason,
-              listSupersededIds(verdict, contentHash, review),
-              isSelfApproval));
+              listSupersededIds(verdict, contentHashes, review),
+              isSelfApproval,
+              presenter.formatTitle(presenter.tree.getNode(id))));
       if (leaves.size() == MAX_BATCH_SIZE) {
         planned.add(takeBatch(signer, leaves, contents));
       }
@@ -116,12 +138,19 @@ public record DecisionPlanner(
     return hasEffect(Decision.Verdict.APPROVED, id, approvals.readReview(id));
   }
 
+  private boolean isApproved(Id id) {
+    return approvals.getOwnStatus(id).status() == Approvals.Status.APPROVED;
+  }
+
+  private boolean isSignedBy(Decision decision, Person person) {
+    Person signer = approvals.people.findIssuer(decision.statement());
+    return signer != null && signer.id().equals(person.id());
+  }
+
   private boolean hasEffect(Decision.Verdict verdict, Id id, Approvals.Review review) {
     return switch (verdict) {
       case APPROVED ->
-          approvals.getOwnStatus(id).status() != Approvals.Status.APPROVED
-              || !review.requests().isEmpty()
-              || review.decisions().size() > 1;
+          !isApproved(id) || !review.requests().isEmpty() || review.decisions().size() > 1;
       case REJECTED -> true;
       case WITHDRAWN -> !review.listDecisions(Decision.Verdict.APPROVED).isEmpty();
     };
@@ -139,12 +168,11 @@ public record DecisionPlanner(
   }
 
   /**
-   * The rejection of a change keeps the earlier approval, so a revert makes that count again. A
-   * rejection blocks concurrent approvals of its content, so only an approval or another rejection
-   * of that content supersedes it.
+   * The rejection of a change keeps the earlier approval, so a revert makes that count again. Only
+   * an approval, or another rejection of its content, supersedes a rejection.
    */
   private static List<String> listSupersededIds(
-      Decision.Verdict verdict, String contentHash, Approvals.Review review) {
+      Decision.Verdict verdict, List<String> contentHashes, Approvals.Review review) {
     Stream<Decision> decisions =
         review.decisions().stream()
             .filter(
@@ -153,7 +181,7 @@ public record DecisionPlanner(
                       case APPROVED -> true;
                       case REJECTED ->
                           each.leaf().verdict() == Decision.Verdict.WITHDRAWN
-                              || each.leaf().contentHash().equals(contentHash);
+                              || contentHashes.contains(each.leaf().contentHash());
                       case WITHDRAWN -> each.leaf().verdict() != Decision.Verdict.REJECTED;
                     });
     List<Message> requests = verdict == Decision.Verdict.WITHDRAWN ? List.of() : review.requests();

@@ -43,7 +43,7 @@ public final class Fields {
   }
 
   /** Returns 0 for a malformed {@code field}. */
-  static long parseTime(String field) {
+  static long parseNumber(String field) {
     try {
       return Long.parseLong(field);
     } catch (NumberFormatException e) {

@@ -16,7 +16,19 @@ public record Message(Id id, String encodedAuthor, long timeMillis, String text)
     return Fields.joinFields(kind, encodedAuthor, System.currentTimeMillis(), text);
   }
 
+  /** Returns the cursor of a chronological listing whose next page starts after this message. */
+  public String formatCursor() {
+    return id + "." + timeMillis;
+  }
+
+  /** Returns whether this message is after the one that {@link #formatCursor} has described. */
+  public boolean isAfter(Id cursorId, String cursorTime) {
+    return CHRONOLOGICAL_ORDER.compare(
+            this, new Message(cursorId, "", Fields.parseNumber(cursorTime), ""))
+        > 0;
+  }
+
   static Message fromFields(Id id, List<String> fields) {
-    return new Message(id, fields.get(1), Fields.parseTime(fields.get(2)), fields.get(3));
+    return new Message(id, fields.get(1), Fields.parseNumber(fields.get(2)), fields.get(3));
   }
 }

@@ -74,6 +74,7 @@ public final class Exchange {
   private @Nullable Recovery recovery;
   private @Nullable Runnable heldReply;
   private @Nullable Runnable closeListener;
+  private @Nullable Runnable replyListener;
   private @Nullable Runnable writabilityListener;
 
   Exchange(HttpConnection connection, Channel channel, HttpRequest request) {
@@ -313,6 +314,11 @@ public final class Exchange {
     writabilityListener = listener;
   }
 
+  /** Sets what runs once the reply is ready, even if its client has left. It is not streamed. */
+  public void setReplyListener(Runnable listener) {
+    replyListener = listener;
+  }
+
   /** Sets what runs if the connection closes before the reply is complete. */
   public void setCloseListener(Runnable listener) {
     closeListener = listener;
@@ -397,6 +403,11 @@ public final class Exchange {
   }
 
   private void writeReply(HttpResponseStatus status, String mediaType, byte[] bytes) {
+    Runnable listener = replyListener;
+    replyListener = null;
+    if (listener != null) {
+      listener.run();
+    }
     if (isFinished) {
       return;
     }

@@ -1,8 +1,11 @@
 package keel.peer.people;
 
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import keel.core.Attribution;
+import keel.core.Id;
 import keel.core.Release;
 import keel.core.history.Releases;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +23,14 @@ public record SignedReleases(Releases releases, People people) {
         new Claim.ReleaseSignature(
             release.name(), release.timeMillis(), release.versionDigest(), release.sha256());
     return people.listStatements(expected::equals);
+  }
+
+  /** Returns the releases that were signed concurrently with a demotion or cancellation. */
+  public Set<Id> listDisputedIds() {
+    return releases.listAll().stream()
+        .filter(each -> findSignature(each) == null && !listSignatures(each).isEmpty())
+        .map(Release::id)
+        .collect(Collectors.toSet());
   }
 
   /** Returns the author of {@code release} as the caption of an export names them. */

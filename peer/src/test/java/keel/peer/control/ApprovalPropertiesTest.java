@@ -4,19 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Base64;
-import java.util.Collection;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.UUID;
-import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import keel.core.Edit;
-import keel.core.EmptyNodeStore;
 import keel.core.Id;
 import keel.core.InvalidOperationException;
 import keel.core.Mark;
@@ -25,10 +19,6 @@ import keel.core.NodeState;
 import keel.core.NodeView;
 import keel.core.Operation;
 import keel.core.Position;
-import keel.core.Version;
-import keel.core.codec.Composer;
-import keel.core.document.Document;
-import keel.core.document.PendingEdit;
 import keel.core.view.Annotations;
 import keel.peer.access.AdminKey;
 import keel.peer.people.EnrolmentCode;
@@ -37,7 +27,6 @@ import keel.peer.people.People;
 import keel.peer.people.Person;
 import keel.peer.people.PersonalSigner;
 import keel.peer.people.Role;
-import keel.storage.StoredEdits;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -60,36 +49,9 @@ class ApprovalPropertiesTest {
   private String approverId;
   private int approvedCount;
 
-  private final class Site implements StoredEdits {
-    final Document document =
-        Document.open(EmptyNodeStore.INSTANCE, sites.size() + 1, random.split());
-    final Map<Id, Edit> edits = new LinkedHashMap<>();
-    EnrolmentCode.Enrolment key;
-
-    Id applyEdit(List<Operation> operations) {
-      PendingEdit pending = document.prepareEdit("", operations, 1000);
-      pending.commit();
-      edits.put(pending.getEdit().getId(), pending.getEdit());
-      return pending.getEdit().getId();
-    }
-
-    void receiveEdits(Site source) {
-      List<Edit> missing =
-          source.edits.values().stream().filter(each -> !edits.containsKey(each.getId())).toList();
-      if (missing.size() > 1 && random.nextBoolean()) {
-        document.merge(Composer.composeEdits(missing));
-      } else {
-        document.integrate(missing);
-      }
-      missing.forEach(each -> edits.put(each.getId(), each));
-    }
-
-    People readPeople() {
-      return emptyPeople.withStatements(document.listStatements());
-    }
-
-    Approvals readApprovals() {
-      return new Approvals(document.createSnapshot(), readPeople(), true);
+  private final class Site extends InMemorySite {
+    Site() {
+      super(sites.size() + 1, random, emptyPeople);
     }
 
     List<NodeView> listNodes(Id root, boolean areSections) {
@@ -124,51 +86,6 @@ class ApprovalPropertiesTest {
                 child.type().equals("section") ? id : child.type() + child.text() + child.marks());
       }
       return text.toString();
-    }
-
-    @Override
-    public Map<Id, Edit> findEdits(Collection<Id> ids) {
-      Map<Id, Edit> found = new HashMap<>();
-      for (Id id : ids) {
-        edits.values().stream()
-            .filter(
-                each ->
-                    each.site() == id.site()
-                        && each.firstCounter() <= id.counter()
-                        && id.counter() <= each.lastCounter())
-            .forEach(each -> found.put(id, each));
-      }
-      return found;
-    }
-
-    @Override
-    public void forEachEditOfNodes(List<Id> nodes, Consumer<Edit> consumer) {
-      throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public void forEachEditBeforeGaps(List<Id> nodes, Consumer<Edit> consumer) {
-      throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public void forEachEditAcrossGaps(List<Id> nodes, Consumer<Edit> consumer) {
-      throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public void forEachEditBackward(Id start, Predicate<Edit> consumer) {
-      throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public long countMissingCounters(Version from, Version to) {
-      throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public void forEachEdit(Version from, Version to, Consumer<Edit> consumer) {
-      throw new UnsupportedOperationException();
     }
   }
 

@@ -129,7 +129,8 @@ class StateCacheTest {
             state.version,
             "0f".repeat(32),
             3,
-            History.compressContent(ReleasedContent.EMPTY)));
+            History.compressContent(ReleasedContent.EMPTY),
+            Set.of()));
     Fixtures.save(runtime, issuer, new Operation.Delete(Fixtures.getChapter(issuer, 0)));
     EditRange missing = new EditRange(origin.getSendableVersion(), issuer.getSendableVersion());
     Difference difference = runtime.await(issuer.readDifference(missing, false, true).readNext());

@@ -51,7 +51,11 @@ class PeopleCommandsTest extends ProcessFixture {
     String hash = readField(runAs("", "approvals", "show", "--subsections", "root"), "hash");
     runAs(token, "approvals", "approve", passphrase, "--subsections", "--hash=" + hash, "root");
     assertThat(runAs("", "check")).contains("found nothing");
+    runAs(token, "comments", "resolve", comment);
+    assertFailure(KEEL.runCommand("release", "--data", data, "A"), 1, "changed since `keel check`");
+    runAs("", "check");
     runAs(token, "release", passphrase, "--author=Ben", "A");
+    assertThat(runAs(token, "changes", "--mark-read")).isEmpty();
     runAs(token, "withdraw-release", passphrase, "--reason=Outdated", "A");
     runAs(token, "approvals", "withdraw", passphrase, "--reason=Outdated", "root");
     String audit = runAs("", "audit");

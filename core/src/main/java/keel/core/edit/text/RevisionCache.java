@@ -69,9 +69,14 @@ public final class RevisionCache implements ExecutedForm.RevisionIssuer {
     return issuedName;
   }
 
-  Revision getRevision(long node, String name) {
+  public @Nullable Revision findRevision(long node, String name) {
     Revision revision = revisions.get(NodeText.removeMarkSuffix(name));
-    if (revision == null || revision.node() != node) {
+    return revision != null && revision.node() == node ? revision : null;
+  }
+
+  Revision getRevision(long node, String name) {
+    Revision revision = findRevision(node, name);
+    if (revision == null) {
       throw new InvalidOperationException(
           InvalidOperationException.Code.STALE_REVISION,
           "this peer no longer has revision '"

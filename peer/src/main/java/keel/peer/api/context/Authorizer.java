@@ -91,12 +91,10 @@ public final class Authorizer {
 
   /**
    * Returns the author field for an edit that needs {@code role}: the signed-in person, or {@code
-   * requestedName} in a manual without grants. The retry of a saved edit needs no role, as it only
-   * gets the first reply.
+   * requestedName} in a manual without grants.
    */
   public String authorizeEdit(Exchange exchange, Role role, String requestedName) {
-    String key = exchange.getHeader("idempotency-key");
-    if (!getPeople().hasGrants() || (key != null && replica.findReceipt(key) != null)) {
+    if (!getPeople().hasGrants()) {
       return Attribution.encodeUnverified(requestedName);
     }
     Principal principal = requireRole(exchange, role);

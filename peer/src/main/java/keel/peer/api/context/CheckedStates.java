@@ -26,12 +26,13 @@ public final class CheckedStates {
   }
 
   /**
-   * Returns {@code current} if it has {@code version}, and otherwise the retained state, whose
-   * ownership passes to the caller.
+   * Returns {@code current} if it has {@code version}, and otherwise a copy of the retained state.
    */
-  public History takeState(String version, History current) {
-    History history =
-        formatVersion(current).equals(version) ? current : historiesByVersion.removeValue(version);
+  public synchronized History openState(String version, History current) {
+    if (formatVersion(current).equals(version)) {
+      return current;
+    }
+    History history = historiesByVersion.findValue(version);
     if (history == null) {
       throw new HttpException(
           HttpResponseStatus.CONFLICT,
@@ -40,7 +41,7 @@ public final class CheckedStates {
               + JsonReader.quoteValue(version)
               + " is neither current nor retained by a recent check; check the manual again");
     }
-    return history;
+    return new History(history.present().createCopy(), history.isComplete(), history.edits());
   }
 
   private static String formatVersion(History history) {

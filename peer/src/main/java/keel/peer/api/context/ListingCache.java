@@ -28,11 +28,6 @@ public final class ListingCache<K, V> implements NetworkControl.Listener {
     return entry == null ? null : entry.value;
   }
 
-  public synchronized @Nullable V removeValue(K key) {
-    TimedValue<V> entry = entries.remove(key);
-    return entry == null ? null : entry.value;
-  }
-
   public synchronized void putValue(K key, V value) {
     entries.putLast(key, new TimedValue<>(value, System.nanoTime() + RETENTION_NANOS));
     if (entries.size() > MAX_ENTRY_COUNT) {

@@ -3,6 +3,7 @@ package keel.peer.api.control;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import keel.core.Id;
 import keel.core.NodeView;
 import keel.formats.json.Json;
@@ -55,7 +56,7 @@ record ApprovalListResource(ApiContext context, PresentationQueries queries) {
             ? context.authorizer().requireRole(exchange, Role.APPROVER).person()
             : null;
     int limit = Paging.getPageSize(exchange);
-    int skipCount = exchange.getIntParameter("cursor", 0, 0, Integer.MAX_VALUE);
+    Predicate<Message> followsCursor = CommentListResource.parseCursor(exchange);
     History history = context.pastStates().captureHistory();
     Approvals approvals =
         new Approvals(history.present(), context.authorizer().getPeople(), history.isComplete());
@@ -73,8 +74,11 @@ record ApprovalListResource(ApiContext context, PresentationQueries queries) {
           Locator locator = new Locator(presenter);
           json.writeNumberField("totalCount", sections.size());
           json.writeArrayFieldStart("items");
-          for (Map.Entry<Id, List<Message>> section :
-              sections.stream().skip(skipCount).limit(limit).toList()) {
+          List<Map.Entry<Id, List<Message>>> remaining =
+              sections.stream()
+                  .filter(each -> followsCursor.test(each.getValue().getFirst()))
+                  .toList();
+          for (Map.Entry<Id, List<Message>> section : remaining.stream().limit(limit).toList()) {
             json.writeStartObject();
             json.writeObjectFieldStart("location");
             locator.writeLocation(json, presenter.tree.getNode(section.getKey()));
@@ -84,7 +88,11 @@ record ApprovalListResource(ApiContext context, PresentationQueries queries) {
           }
           json.writeEndArray();
           Json.writeNullableField(
-              json, "next", sections.size() - skipCount > limit ? skipCount + limit : null);
+              json,
+              "next",
+              remaining.size() > limit
+                  ? remaining.get(limit - 1).getValue().getFirst().formatCursor()
+                  : null);
         });
   }
 }

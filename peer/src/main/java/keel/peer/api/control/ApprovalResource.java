@@ -139,11 +139,16 @@ record ApprovalResource(ApiContext context, PresentationQueries queries) impleme
     locator.writeSummary(json, presenter.tree.getNode(section));
     json.writeEndObject();
     Json.writeNullableField(json, "obstacle", approvals.findSigningObstacle(section, storedBlobs));
+    json.writeArrayFieldStart("objections");
+    for (Decision decision : approvals.readReview(section).listObjections()) {
+      writeDecision(json, approvals, decision);
+    }
+    json.writeEndArray();
     json.writeBooleanField("hasBaseline", changes != null);
     if (changes == null) {
       changes =
           content.lines().stream()
-              .map(line -> new ApprovalDifferences.LineChange(null, line, List.of()))
+              .map(line -> new ApprovalDifferences.LineChange(null, line, null, List.of()))
               .toList();
     }
     json.writeArrayFieldStart("changes");
@@ -151,6 +156,9 @@ record ApprovalResource(ApiContext context, PresentationQueries queries) impleme
       json.writeStartObject();
       writeLine(json, "before", change.before(), change.after(), presenter);
       writeLine(json, "after", change.after(), change.before(), presenter);
+      if (change.movedAfter() != null) {
+        json.writeStringField("movedAfter", change.movedAfter());
+      }
       json.writeArrayFieldStart("authors");
       for (String author : approvals.people.formatAuthors(change.encodedAuthors())) {
         json.writeString(author);

@@ -135,7 +135,11 @@ public final class AuditExport {
                   Decision.Leaf leaf = decision.leaf();
                   json.writeStringField("section", leaf.section().toString());
                   json.writeStringField(
-                      "title", presenter.formatTitle(presenter.tree.getNode(leaf.section())));
+                      "title",
+                      leaf.title() != null
+                          ? leaf.title()
+                          : presenter.formatTitle(presenter.tree.getNode(leaf.section())));
+                  json.writeBooleanField("isTitleSigned", leaf.title() != null);
                   json.writeStringField("verdict", Json.getPublicName(leaf.verdict()));
                   json.writeStringField("hash", leaf.contentHash());
                   json.writeStringField("reason", leaf.reason());

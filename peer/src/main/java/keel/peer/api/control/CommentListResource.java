@@ -16,6 +16,7 @@ import keel.peer.api.editor.Locator;
 import keel.peer.api.presentation.PresentationQueries;
 import keel.peer.control.CommentThread;
 import keel.peer.control.Comments;
+import keel.peer.control.EditAuthors;
 import keel.peer.control.Message;
 import keel.peer.http.Exchange;
 import keel.peer.http.Handler;
@@ -41,7 +42,7 @@ record CommentListResource(ApiContext context, PresentationQueries queries) impl
     Status status = exchange.getEnumParameter("status", Status.OPEN, Status.values());
     Predicate<CommentThread> concernsReader = createReaderFilter(exchange, people);
     int limit = Paging.getPageSize(exchange);
-    int skipCount = exchange.getIntParameter("cursor", 0, 0, Integer.MAX_VALUE);
+    Predicate<Message> followsCursor = parseCursor(exchange);
     queries.answerOnWorker(
         exchange,
         snapshot,
@@ -67,30 +68,49 @@ record CommentListResource(ApiContext context, PresentationQueries queries) impl
           Locator locator = new Locator(presenter);
           json.writeNumberField("totalCount", threads.size());
           json.writeArrayFieldStart("items");
-          for (CommentThread thread : threads.stream().skip(skipCount).limit(limit).toList()) {
+          List<CommentThread> remaining =
+              threads.stream()
+                  .filter(each -> followsCursor.test(each.messages().getFirst()))
+                  .toList();
+          for (CommentThread thread : remaining.stream().limit(limit).toList()) {
             writeThread(json, thread, comments, locator, people);
           }
           json.writeEndArray();
           Json.writeNullableField(
-              json, "next", threads.size() - skipCount > limit ? skipCount + limit : null);
+              json,
+              "next",
+              remaining.size() > limit
+                  ? remaining.get(limit - 1).messages().getFirst().formatCursor()
+                  : null);
         });
   }
 
+  /** The cursor is a sort key, so an item that closes or arrives between two pages shifts none. */
+  static Predicate<Message> parseCursor(Exchange exchange) {
+    String text = exchange.getQueryParameter("cursor");
+    if (text == null || text.isEmpty() || text.equals("0")) {
+      return _ -> true;
+    }
+    Paging.Cursor cursor = Paging.Cursor.parse(text);
+    return message -> message.isAfter(cursor.node(), cursor.suffix());
+  }
+
   private Predicate<CommentThread> createReaderFilter(Exchange exchange, People people) {
+    EditAuthors authors = new EditAuthors(context.replica().getStoredEdits());
     if (!"true".equals(exchange.getQueryParameter("mine"))) {
       return _ -> true;
     } else if (people.hasGrants()) {
       Person person = context.authorizer().requireRole(exchange, Role.READER).person();
       return thread ->
           thread.concernsPerson(
-              person.name(), author -> person.id().equals(people.findAuthorId(author)));
+              person.name(), author -> person.id().equals(people.findAuthorId(author)), authors);
     }
     String name = exchange.getQueryParameter("reader");
     if (name == null || name.isEmpty()) {
       throw HttpException.createBadRequest(
           "in a manual without people, mine=true needs the parameter reader");
     }
-    return thread -> thread.concernsPerson(name, name::equalsIgnoreCase);
+    return thread -> thread.concernsPerson(name, name::equalsIgnoreCase, authors);
   }
 
   private static void writeThread(

@@ -3,16 +3,17 @@ package keel.peer.api.control;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
-import java.util.function.Function;
 import keel.core.Id;
 import keel.core.InvalidOperationException;
 import keel.core.NodeState;
 import keel.core.NodeView;
 import keel.core.Operation;
+import keel.core.document.Document;
 import keel.core.document.DocumentSnapshot;
 import keel.core.view.AnchoredRanges;
-import keel.core.view.ContentIds;
 import keel.formats.json.JsonReader;
 import keel.peer.api.context.ApiContext;
 import keel.peer.api.context.RequestBody;
@@ -33,40 +34,50 @@ import keel.storage.EditReceipt;
 record CommentResource(ApiContext context, KeyedEdits edits) {
   void addComment(Exchange exchange) throws IOException {
     RequestBody request =
-        new RequestBody(exchange, "text", "from#", "quote", "replacement", "author");
+        new RequestBody(exchange, "text", "from#", "quote", "revision", "replacement", "author");
     DocumentSnapshot snapshot = context.replica().getDocument().createSnapshot();
     Id node = RequestIds.parseNodeId(exchange.getPathParameter(), snapshot.getRootId());
-    Function<EditReceipt, JsonFields> encoder =
-        receipt ->
-            json -> {
-              json.writeStringField("edit", receipt.edit().toString());
-              json.writeStringField("comment", CommentThread.formatId(node, receipt.edit()));
-            };
-    if (edits.repeatReply(exchange, encoder)) {
-      return;
-    }
     String author = authorizeEdit(exchange, Role.READER, request);
     String text = Fields.checkText("text", request.getValue("text"), false);
+    Comments.Quote quote = findQuote(context.replica().getDocument(), node, request);
     EditAuthors authors = new EditAuthors(context.replica().getStoredEdits());
     exchange.runStepOn(
         context.requestWorker(),
         _ -> {
-          AnchoredRanges.Range range = findRange(snapshot.getNode(node), request);
           String replacement = request.findValue("replacement");
           Operation operation =
               new Comments(snapshot)
                   .planComment(
                       author,
                       text,
-                      range,
+                      quote,
                       replacement == null
                           ? null
                           : Fields.checkText("replacement", replacement, true),
-                      authors.listAuthors(ContentIds.listIds(snapshot, node)));
+                      authors);
           exchange.runStepOn(
               exchange.getEventLoop(),
-              _ -> edits.submitEdit(exchange, author, List.of(operation), encoder));
+              _ ->
+                  edits.submitEdit(
+                      exchange,
+                      author,
+                      List.of(operation),
+                      receipt -> encodeThread(node, receipt)));
         });
+  }
+
+  void repeatReply(Exchange exchange, CompletableFuture<EditReceipt> first) {
+    Id node =
+        RequestIds.parseNodeId(
+            exchange.getPathParameter(), context.replica().getDocument().getRootId());
+    exchange.sendJsonWhenDone(first, receipt -> encodeThread(node, receipt));
+  }
+
+  private static JsonFields encodeThread(Id node, EditReceipt receipt) {
+    return json -> {
+      json.writeStringField("edit", receipt.edit().toString());
+      json.writeStringField("comment", CommentThread.formatId(node, receipt.edit()));
+    };
   }
 
   void addReply(Exchange exchange) throws IOException {
@@ -117,10 +128,7 @@ record CommentResource(ApiContext context, KeyedEdits edits) {
       Role role,
       RequestBody request,
       BiFunction<CommentThread, String, List<Operation>> planner) {
-    Function<EditReceipt, JsonFields> encoder = KeyedEdits::encodeReceipt;
-    if (edits.repeatReply(exchange, encoder)) {
-      return;
-    }
+
     String author = authorizeEdit(exchange, role, request);
     CommentThread thread =
         new Comments(context.replica().getDocument()).findThread(exchange.getPathParameter());
@@ -130,7 +138,7 @@ record CommentResource(ApiContext context, KeyedEdits edits) {
           "unknown_comment",
           "this peer has no comment " + JsonReader.quoteValue(exchange.getPathParameter()));
     }
-    edits.submitEdit(exchange, author, planner.apply(thread, author), encoder);
+    edits.submitEdit(exchange, author, planner.apply(thread, author), KeyedEdits::encodeReceipt);
   }
 
   private static Operation planResolution(
@@ -145,9 +153,15 @@ record CommentResource(ApiContext context, KeyedEdits edits) {
             .toList());
   }
 
-  /** Without {@code from}, the quote must occur once. */
-  private static AnchoredRanges.Range findRange(NodeView node, RequestBody request) {
-    if (node.state() == NodeState.DELETED) {
+  /**
+   * Finds the quote in the text of the request's revision. Without {@code from}, it must occur
+   * once.
+   */
+  private static Comments.Quote findQuote(Document document, Id id, RequestBody request) {
+    String seenRevision = request.findValue("revision");
+    NodeView node = document.getNode(id);
+    // A thread stays listed if its text is deleted or joined while it is written.
+    if (node.state() == NodeState.DELETED && seenRevision == null) {
       throw new InvalidOperationException(
           InvalidOperationException.Code.NOT_LIVE,
           "node " + node.id() + " is deleted, expected a visible node");
@@ -158,23 +172,28 @@ record CommentResource(ApiContext context, KeyedEdits edits) {
       if (hasOffset || request.findValue("replacement") != null) {
         throw HttpException.createBadRequest("from and replacement need a quote that is not empty");
       }
-      return new AnchoredRanges.Range(node.id(), 0, 0);
+      return new Comments.Quote(id, "", "", true);
     }
-    int from = hasOffset ? request.getInteger("from") : node.text().indexOf(quote);
-    if (!node.text().startsWith(quote, from)) {
+    String currentRevision = document.getRevision(id);
+    String revision = Objects.requireNonNullElse(seenRevision, currentRevision);
+    AnchoredRanges.RevisionText seen = document.readText(id, revision);
+    String text = seen.getText();
+    int from = hasOffset ? request.getInteger("from") : text.indexOf(quote);
+    if (!text.startsWith(quote, from)) {
       throw new InvalidOperationException(
           InvalidOperationException.Code.STALE_REVISION,
           "the text does not have the quote "
               + JsonReader.quoteValue(quote)
               + (hasOffset ? " at offset " + from : "")
               + "; select it again");
-    } else if (!hasOffset && node.text().lastIndexOf(quote) != from) {
+    } else if (!hasOffset && text.lastIndexOf(quote) != from) {
       throw HttpException.createBadRequest(
           "the quote "
               + JsonReader.quoteValue(quote)
               + " occurs more than once; extend it, or give from");
     }
-    return new AnchoredRanges.Range(node.id(), from, from + quote.length());
+    return new Comments.Quote(
+        id, seen.encodeRange(from, from + quote.length()), quote, revision.equals(currentRevision));
   }
 
   private String authorizeEdit(Exchange exchange, Role role, RequestBody request) {

@@ -31,9 +31,7 @@ record DecisionResource(ApiContext context, KeyedEdits edits, KeyFiles keyFiles)
   void requestApproval(Exchange exchange) throws IOException {
     String text =
         Fields.checkText("text", new RequestBody(exchange, "text").getValueOrEmpty("text"), true);
-    if (edits.repeatReply(exchange, KeyedEdits::encodeReceipt)) {
-      return;
-    }
+
     context.authorizer().requireRole(exchange, Role.AUTHOR);
     String author = context.authorizer().authorizeEdit(exchange, Role.AUTHOR, "");
     Id section = findSection(exchange, context.replica().getDocument());
@@ -54,9 +52,7 @@ record DecisionResource(ApiContext context, KeyedEdits edits, KeyFiles keyFiles)
         Fields.checkText(
             "reason", request.getValueOrEmpty("reason"), verdict == Decision.Verdict.APPROVED);
     String hash = verdict == Decision.Verdict.WITHDRAWN ? "" : request.getValue("hash");
-    if (edits.repeatReply(exchange, KeyedEdits::encodeReceipt)) {
-      return;
-    }
+
     Authorizer.Principal approver = context.authorizer().requireRole(exchange, Role.APPROVER);
     String author = context.authorizer().authorizeEdit(exchange, Role.APPROVER, "");
     People people = context.authorizer().getPeople();

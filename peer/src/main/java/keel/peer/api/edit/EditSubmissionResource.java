@@ -17,9 +17,9 @@ import keel.formats.jsonl.NodeJson;
 import keel.formats.presentation.MovedScopes;
 import keel.formats.presentation.SourceTables;
 import keel.peer.api.context.ApiContext;
+import keel.peer.api.context.EditRouter;
 import keel.peer.http.Exchange;
 import keel.peer.http.Handler;
-import keel.peer.http.HttpException;
 import keel.peer.http.JsonFields;
 import keel.peer.people.Role;
 import keel.storage.EditReceipt;
@@ -29,7 +29,6 @@ import org.jspecify.annotations.Nullable;
 
 /** {@code POST /edits}: applies an edit, and replies once it is durable. */
 public final class EditSubmissionResource implements Handler {
-  static final int MAX_IDEMPOTENCY_KEY_LENGTH = 255;
 
   /** A larger body is parsed on a worker, so that it does not delay other clients' saves. */
   private static final int MAX_INLINE_BODY_BYTES = 64 << 10;
@@ -52,7 +51,7 @@ public final class EditSubmissionResource implements Handler {
 
   @Override
   public void handleRequest(Exchange exchange) throws IOException {
-    String key = getIdempotencyKey(exchange);
+    String key = EditRouter.getIdempotencyKey(exchange);
     Id rootId = context.replica().getDocument().getRootId();
     if (exchange.getBodySize() <= MAX_INLINE_BODY_BYTES) {
       submitRequest(exchange, EditRequest.parse(exchange.openBody(), rootId), key);
@@ -66,27 +65,23 @@ public final class EditSubmissionResource implements Handler {
         });
   }
 
-  public static @Nullable String getIdempotencyKey(Exchange exchange) {
-    String key = exchange.getHeader("idempotency-key");
-    if (key != null && (key.isEmpty() || key.length() > MAX_IDEMPOTENCY_KEY_LENGTH)) {
-      throw HttpException.createBadRequest(
-          "Idempotency-Key has length %d, expected 1 to %d"
-              .formatted(key.length(), MAX_IDEMPOTENCY_KEY_LENGTH));
-    }
-    return key;
+  /** Answers the retry of a {@code POST /edits}, whose body tells which fields its reply has. */
+  public void repeatReply(Exchange exchange, CompletableFuture<EditReceipt> first) {
+    Id rootId = context.replica().getDocument().getRootId();
+    exchange.runStepOn(
+        context.requestWorker(),
+        _ -> {
+          boolean listsSkipped = hasUndo(EditRequest.parse(exchange.openBody(), rootId));
+          exchange.runStepOn(
+              exchange.getEventLoop(), _ -> sendReceipt(exchange, first, listsSkipped));
+        });
   }
 
-  /**
-   * Runs {@code planner} on a worker, and saves its operations. A retry gets the first reply
-   * without that, as planning it again could fail.
-   */
+  /** Runs {@code planner} on a worker, and saves its operations. */
   public void submitPlannedEdit(
       Exchange exchange, String author, boolean listsSkipped, Supplier<List<Operation>> planner) {
-    String key = getIdempotencyKey(exchange);
-    if (key != null && context.replica().findReceipt(key) != null) {
-      submitEdit(exchange, new EditRequest(author, List.of()), key, listsSkipped);
-      return;
-    }
+    String key = EditRouter.getIdempotencyKey(exchange);
+
     exchange.runStepOn(
         context.requestWorker(),
         _ -> {
@@ -140,15 +135,20 @@ public final class EditSubmissionResource implements Handler {
     if (exceeded != null) {
       throw exceeded;
     }
+    sendReceipt(exchange, saved, listsSkipped);
+    // A large edit is still being built on a worker, and the next request must not overtake it.
+    if (appliedEditCount > previousCount && !saved.isDone()) {
+      exchange.allowOverlap();
+    }
+  }
+
+  public void sendReceipt(
+      Exchange exchange, CompletableFuture<EditReceipt> saved, boolean listsSkipped) {
     exchange.sendJsonWhenDone(
         listsSkipped
             ? saved.thenCompose(this::addSkippedNodes)
             : saved.thenApply(EditSubmissionResource::encodeReceipt),
         Function.identity());
-    // A large edit is still being built on a worker, and the next request must not overtake it.
-    if (appliedEditCount > previousCount && !saved.isDone()) {
-      exchange.allowOverlap();
-    }
   }
 
   private static JsonFields encodeReceipt(EditReceipt receipt) {

@@ -18,7 +18,6 @@ import keel.peer.http.Exchange;
 import keel.peer.http.Handler;
 import keel.peer.http.HttpException;
 import keel.storage.EditReceipt;
-import org.jspecify.annotations.Nullable;
 
 /** {@code POST /import/file}: converts the request body, and inserts it as one edit. */
 public final class FileImportResource implements Handler {
@@ -35,24 +34,40 @@ public final class FileImportResource implements Handler {
 
   @Override
   public void handleRequest(Exchange exchange) {
-    if (findEarlierReceipt(exchange) == null) {
-      imports.checkImport(exchange, exchange.getBodySize());
-    }
+    imports.checkImport(exchange, exchange.getBodySize());
     exchange.runStepOn(context.requestWorker(), this::convertFile);
   }
 
-  /** A repeated request is converted again, since its reply must have the warnings too. */
+  /** Converts the file again, since the reply must have its warnings too. */
+  public void repeatReply(Exchange exchange, CompletableFuture<EditReceipt> first) {
+    exchange.runStepOn(
+        context.requestWorker(), _ -> sendReceipt(exchange, first, readManual(exchange)));
+  }
+
   private void convertFile(Exchange exchange) throws IOException {
     ImportedManual manual = readManual(exchange);
     List<CompletableFuture<Void>> writes = new ArrayList<>();
     manual.pictures().forEachBlob(blob -> writes.add(context.blobs().storeBlob(blob)));
+    sendReceipt(
+        exchange,
+        CompletableFuture.allOf(writes.toArray(CompletableFuture<?>[]::new))
+            .thenComposeAsync(
+                _ -> imports.submitEdit(exchange, List.of(manual.root())), exchange.getEventLoop()),
+        manual);
+  }
+
+  private static void sendReceipt(
+      Exchange exchange, CompletableFuture<EditReceipt> saved, ImportedManual manual) {
     List<String> warnings = new ArrayList<>(manual.warnings());
     warnings.addAll(manual.pictures().listWarnings());
     exchange.sendJsonWhenDone(
-        CompletableFuture.allOf(writes.toArray(CompletableFuture<?>[]::new))
-            .thenComposeAsync(_ -> submitEdit(exchange, manual), exchange.getEventLoop()),
+        saved,
         receipt ->
             json -> {
+              if (receipt.created().isEmpty()) {
+                throw HttpException.createBadRequest(
+                    "Idempotency-Key is that of edit " + receipt.edit() + ", which is no import");
+              }
               json.writeStringField("edit", receipt.edit().toString());
               json.writeStringField("node", receipt.created().getFirst().toString());
               json.writeNumberField("createdCount", receipt.created().size());
@@ -94,15 +109,5 @@ public final class FileImportResource implements Handler {
     } finally {
       conversionPermit.release();
     }
-  }
-
-  private CompletableFuture<EditReceipt> submitEdit(Exchange exchange, ImportedManual manual) {
-    CompletableFuture<EditReceipt> earlier = findEarlierReceipt(exchange);
-    return earlier != null ? earlier : imports.submitEdit(exchange, List.of(manual.root()));
-  }
-
-  private @Nullable CompletableFuture<EditReceipt> findEarlierReceipt(Exchange exchange) {
-    String key = EditSubmissionResource.getIdempotencyKey(exchange);
-    return key == null ? null : context.replica().findReceipt(key);
   }
 }

@@ -13,6 +13,7 @@ import keel.formats.StagedImport;
 import keel.formats.importer.ImportException;
 import keel.formats.json.JsonReader;
 import keel.peer.api.context.ApiContext;
+import keel.peer.api.context.EditRouter;
 import keel.peer.http.Exchange;
 import keel.peer.http.Handler;
 import keel.peer.http.HttpException;
@@ -32,12 +33,6 @@ public final class ImportResource implements Handler {
 
   @Override
   public void handleRequest(Exchange exchange) {
-    String key = EditSubmissionResource.getIdempotencyKey(exchange);
-    CompletableFuture<EditReceipt> first = key == null ? null : context.replica().findReceipt(key);
-    if (first != null) {
-      sendReceipt(exchange, first); // The file or the target may be gone by now.
-      return;
-    }
     String fileName = exchange.getQueryParameter("file");
     if (fileName == null || !StagedImport.FILE_NAME.matcher(fileName).matches()) {
       throw HttpException.createBadRequest(
@@ -109,12 +104,10 @@ public final class ImportResource implements Handler {
     String author = authorizeImport(exchange);
     List<Operation> operations =
         parseTarget(exchange).createOperations(context.replica().getDocument(), subtrees);
-    return context
-        .replica()
-        .submitEdit(author, operations, EditSubmissionResource.getIdempotencyKey(exchange));
+    return context.replica().submitEdit(author, operations, EditRouter.getIdempotencyKey(exchange));
   }
 
-  private void sendReceipt(Exchange exchange, CompletableFuture<EditReceipt> saved) {
+  public void sendReceipt(Exchange exchange, CompletableFuture<EditReceipt> saved) {
     String importName = Objects.requireNonNullElse(exchange.getQueryParameter("file"), "");
     exchange.sendJsonWhenDone(
         saved.thenCompose(

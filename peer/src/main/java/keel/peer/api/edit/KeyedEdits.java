@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import keel.core.Operation;
+import keel.peer.api.context.EditRouter;
 import keel.peer.http.Exchange;
 import keel.peer.http.JsonFields;
 import keel.storage.EditReceipt;
@@ -15,14 +16,8 @@ public record KeyedEdits(Replica replica) {
     return json -> json.writeStringField("edit", receipt.edit().toString());
   }
 
-  /** Returns whether the request is a retry, which has got the first reply. */
-  public boolean repeatReply(Exchange exchange, Function<EditReceipt, JsonFields> encoder) {
-    String key = EditSubmissionResource.getIdempotencyKey(exchange);
-    CompletableFuture<EditReceipt> first = key == null ? null : replica.findReceipt(key);
-    if (first != null) {
-      exchange.sendJsonWhenDone(first, encoder);
-    }
-    return first != null;
+  public static void repeatReply(Exchange exchange, CompletableFuture<EditReceipt> first) {
+    exchange.sendJsonWhenDone(first, KeyedEdits::encodeReceipt);
   }
 
   public void submitEdit(
@@ -31,15 +26,14 @@ public record KeyedEdits(Replica replica) {
       List<Operation> operations,
       Function<EditReceipt, JsonFields> encoder) {
     exchange.sendJsonWhenDone(
-        replica.submitEdit(author, operations, EditSubmissionResource.getIdempotencyKey(exchange)),
-        encoder);
+        replica.submitEdit(author, operations, EditRouter.getIdempotencyKey(exchange)), encoder);
   }
 
   /**
    * Saves {@code edits} one after another, so other saves run between them. The last has the key.
    */
   public void submitEdits(Exchange exchange, String author, List<List<Operation>> edits) {
-    String key = EditSubmissionResource.getIdempotencyKey(exchange);
+    String key = EditRouter.getIdempotencyKey(exchange);
     CompletableFuture<?> previous = CompletableFuture.completedFuture(null);
     for (List<Operation> operations : edits.subList(0, edits.size() - 1)) {
       previous =

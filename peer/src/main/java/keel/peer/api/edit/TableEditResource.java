@@ -2,12 +2,10 @@ package keel.peer.api.edit;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -20,6 +18,7 @@ import keel.core.table.command.TablePlan;
 import keel.formats.json.JsonReader;
 import keel.formats.jsonl.NodeJson;
 import keel.peer.api.context.ApiContext;
+import keel.peer.api.context.EditRouter;
 import keel.peer.api.context.RequestIds;
 import keel.peer.http.Exchange;
 import keel.peer.http.Handler;
@@ -41,9 +40,6 @@ public final class TableEditResource implements Handler {
 
   private final EditSubmissionResource edits;
 
-  /** The commands in progress by idempotency key. Owned by the event loop. */
-  private final Map<String, CompletableFuture<EditReceipt>> executions = new HashMap<>();
-
   public TableEditResource(ApiContext context) {
     this.context = context;
     edits = new EditSubmissionResource(context);
@@ -51,17 +47,10 @@ public final class TableEditResource implements Handler {
 
   @Override
   public void handleRequest(Exchange exchange) throws IOException {
-    String key = EditSubmissionResource.getIdempotencyKey(exchange);
-    CompletableFuture<EditReceipt> result = key == null ? null : executions.get(key);
-    if (result == null) {
-      result = new Execution(exchange, key).start();
-      if (key != null) {
-        executions.put(key, result);
-        result =
-            result.whenCompleteAsync(
-                (_, _) -> executions.keySet().remove(key), exchange.getEventLoop());
-      }
-    }
+    sendReceipt(exchange, new Execution(exchange, EditRouter.getIdempotencyKey(exchange)).start());
+  }
+
+  public static void sendReceipt(Exchange exchange, CompletableFuture<EditReceipt> result) {
     exchange.sendJsonWhenDone(result, TableEditResource::createReply);
   }
 
@@ -100,18 +89,13 @@ public final class TableEditResource implements Handler {
     }
 
     CompletableFuture<EditReceipt> start() {
-      CompletableFuture<EditReceipt> first =
-          key == null ? null : context.replica().findReceipt(key);
-      return first != null
-          ? first
-          : CompletableFuture.supplyAsync(
-                  () -> {
-                    referenceChanges.addAll(command.checkSharedRows(snapshot));
-                    return command.iterateSlices(snapshot);
-                  },
-                  context.requestWorker())
-              .thenComposeAsync(
-                  slices -> savePins(planPins(slices), slices), context.requestWorker());
+      return CompletableFuture.supplyAsync(
+              () -> {
+                referenceChanges.addAll(command.checkSharedRows(snapshot));
+                return command.iterateSlices(snapshot);
+              },
+              context.requestWorker())
+          .thenComposeAsync(slices -> savePins(planPins(slices), slices), context.requestWorker());
     }
 
     /** Plans slices until their pins fill an edit. An empty result means that all are planned. */

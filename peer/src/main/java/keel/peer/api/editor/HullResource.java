@@ -98,9 +98,7 @@ final class HullResource {
     String author =
         context.authorizer().authorizeEdit(exchange, Role.AUTHOR, body.getValueOrEmpty("author"));
     KeyedEdits edits = new KeyedEdits(context.replica());
-    if (!edits.repeatReply(exchange, KeyedEdits::encodeReceipt)) {
-      edits.submitEdit(exchange, author, planner.get(), KeyedEdits::encodeReceipt);
-    }
+    edits.submitEdit(exchange, author, planner.get(), KeyedEdits::encodeReceipt);
   }
 
   private Id parseNodeId(Exchange exchange) {

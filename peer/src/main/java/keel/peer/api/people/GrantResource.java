@@ -1,6 +1,8 @@
 package keel.peer.api.people;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -15,13 +17,17 @@ import keel.core.document.DocumentSnapshot;
 import keel.formats.json.JsonReader;
 import keel.peer.access.AccessException;
 import keel.peer.access.AdminKey;
+import keel.peer.access.Encodings;
 import keel.peer.api.context.ApiContext;
 import keel.peer.api.context.Authorizer;
+import keel.peer.api.context.EditRouter;
+import keel.peer.api.context.ListingCache;
 import keel.peer.api.context.RequestBody;
 import keel.peer.api.context.RequestIds;
 import keel.peer.control.Decision;
 import keel.peer.http.Exchange;
 import keel.peer.http.HttpException;
+import keel.peer.http.JsonFields;
 import keel.peer.people.EnrolmentCode;
 import keel.peer.people.Issuer;
 import keel.peer.people.KeyFiles;
@@ -31,7 +37,8 @@ import keel.storage.EditReceipt;
 import org.jspecify.annotations.Nullable;
 
 /** The requests that an administrator key, or a publisher with their passphrase, signs. */
-record GrantResource(ApiContext context, KeyFiles keyFiles) {
+record GrantResource(
+    ApiContext context, KeyFiles keyFiles, ListingCache<UUID, Map<String, String>> recentReplies) {
   /** Signs statements, and returns the fields of the reply. */
   private interface Signing {
     Map<String, String> signStatements(Issuer issuer) throws AccessException;
@@ -127,19 +134,15 @@ record GrantResource(ApiContext context, KeyFiles keyFiles) {
                       keyFiles.unlockKey(
                           publisher.credential().id(), request.getValue("passphrase")));
           Map<String, String> reply = signing.signStatements(issuer);
+          recentReplies.putValue(hashRequest(exchange), reply);
           exchange.runStepOn(
               exchange.getEventLoop(),
               _ -> {
                 if (authorizer.getPeople().equals(people)) {
                   exchange.sendJsonWhenDone(
-                      recordStatements(context, issuer.listStatements()),
-                      receipt ->
-                          json -> {
-                            json.writeStringField("edit", receipt.edit().toString());
-                            for (Map.Entry<String, String> field : reply.entrySet()) {
-                              json.writeStringField(field.getKey(), field.getValue());
-                            }
-                          });
+                      recordStatements(
+                          context, issuer.listStatements(), EditRouter.getIdempotencyKey(exchange)),
+                      receipt -> encodeReply(receipt, reply));
                 } else {
                   signAndRecord(exchange, request, signing);
                 }
@@ -147,12 +150,45 @@ record GrantResource(ApiContext context, KeyFiles keyFiles) {
         });
   }
 
+  /** A code or key is never stored, so only an identical request soon after the first gets it. */
+  void repeatReply(Exchange exchange, CompletableFuture<EditReceipt> first) throws IOException {
+    Map<String, String> reply = recentReplies.findValue(hashRequest(exchange));
+    exchange.sendJsonWhenDone(
+        first,
+        receipt ->
+            encodeReply(
+                receipt,
+                reply != null
+                    ? reply
+                    : Map.of(
+                        "warning",
+                        "an earlier request has made this change; if that issued a code or key, it cannot be shown again, so issue another")));
+  }
+
+  private static UUID hashRequest(Exchange exchange) throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    for (String header : List.of("idempotency-key", "authorization")) {
+      bytes.writeBytes((exchange.getHeader(header) + "\n").getBytes(StandardCharsets.UTF_8));
+    }
+    exchange.openBody().transferTo(bytes);
+    return Encodings.computeHash(bytes.toByteArray());
+  }
+
+  private static JsonFields encodeReply(EditReceipt receipt, Map<String, String> fields) {
+    return json -> {
+      json.writeStringField("edit", receipt.edit().toString());
+      for (Map.Entry<String, String> field : fields.entrySet()) {
+        json.writeStringField(field.getKey(), field.getValue());
+      }
+    };
+  }
+
   /** The edit has no author, since each statement names its signer. */
   static CompletableFuture<EditReceipt> recordStatements(
-      ApiContext context, List<String> statements) {
+      ApiContext context, List<String> statements, @Nullable String key) {
     return context
         .replica()
-        .submitEdit("", List.of(new Operation.RecordStatements(statements)), null);
+        .submitEdit("", List.of(new Operation.RecordStatements(statements)), key);
   }
 
   private static @Nullable Set<Role> findRoles(RequestBody request) {

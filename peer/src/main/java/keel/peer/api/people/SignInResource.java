@@ -25,8 +25,20 @@ import keel.peer.people.Statement;
 
 /** {@code POST /enrolments}, {@code /sign-in} and {@code /sign-out}. */
 record SignInResource(ApiContext context, KeyFiles keyFiles) {
+  private static final long KEY_TIMEOUT_MILLIS = 15_000;
+
   void enrolKey(Exchange exchange) throws IOException {
-    signAndRecordKey(exchange, new RequestBody(exchange, "code", "passphrase"));
+    RequestBody request = new RequestBody(exchange, "code", "passphrase");
+    // The peer answers before it has loaded its device key.
+    var _ =
+        context
+            .network()
+            .getAccessControl()
+            .awaitDeviceKey(KEY_TIMEOUT_MILLIS)
+            .whenComplete(
+                (_, _) ->
+                    exchange.runStepOn(
+                        exchange.getEventLoop(), _ -> signAndRecordKey(exchange, request)));
   }
 
   /**
@@ -63,7 +75,7 @@ record SignInResource(ApiContext context, KeyFiles keyFiles) {
               _ -> {
                 if (context.authorizer().getPeople().equals(people)) {
                   exchange.sendJsonWhenDone(
-                      GrantResource.recordStatements(context, enrolment.statements())
+                      GrantResource.recordStatements(context, enrolment.statements(), null)
                           .thenRunAsync(
                               () -> earlier.forEach(each -> keyFiles.deleteKey(each.id())),
                               context.requestWorker()),

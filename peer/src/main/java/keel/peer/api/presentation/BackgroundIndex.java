@@ -1,5 +1,6 @@
 package keel.peer.api.presentation;
 
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -54,8 +55,8 @@ public final class BackgroundIndex<T> {
     return document.getNodeCount() <= MAX_AWAITED_NODE_COUNT;
   }
 
-  /** Builds the value on this thread, unless it is current. */
-  public synchronized void buildValue(DocumentView snapshot) {
+  /** Returns the value of {@code snapshot}, which it builds on this thread unless it is current. */
+  public synchronized T buildValue(DocumentView snapshot) {
     if (isOutdated(snapshot)) {
       long startNanos = System.nanoTime();
       T value = builder.apply(snapshot);
@@ -66,6 +67,7 @@ public final class BackgroundIndex<T> {
               snapshot.getVersion().getDigest(),
               endNanos + PAUSE_FACTOR * (endNanos - startNanos));
     }
+    return Objects.requireNonNull(latest).value;
   }
 
   /**

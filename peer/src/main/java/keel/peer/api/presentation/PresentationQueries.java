@@ -129,6 +129,11 @@ public final class PresentationQueries {
     return source == null ? getPresentTargets(state.snapshot()) : source.getIndex(TARGET_INDEXER);
   }
 
+  /** As {@link #getTargets}, but never outdated, so it may block while the manual is walked. */
+  public TargetIndex getCurrentTargets(SelectedState state) {
+    return state.source() == null ? targets.buildValue(state.snapshot()) : getTargets(state);
+  }
+
   private TargetIndex getPresentTargets(DocumentView snapshot) {
     if (targets.isAwaited(snapshot)) {
       targets.buildValue(snapshot);

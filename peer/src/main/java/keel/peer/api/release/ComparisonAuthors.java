@@ -16,17 +16,17 @@ public record ComparisonAuthors(EditAuthors authors, People people) {
    * lacks.
    */
   List<List<String>> listAuthors(ComparisonListing listing, List<Change> changes) {
-    List<List<Id>> ids =
+    List<List<ContentIds.Range>> ids =
         changes.stream().map(change -> listNewIds(listing, change.node())).toList();
     var _ = authors.listAuthors(ids.stream().flatMap(List::stream).toList()); // One read for all.
     return ids.stream().map(each -> people.formatAuthors(authors.listAuthors(each))).toList();
   }
 
-  private static List<Id> listNewIds(ComparisonListing listing, Id node) {
+  private static List<ContentIds.Range> listNewIds(ComparisonListing listing, Id node) {
     try {
-      return ContentIds.listIds(listing.state.snapshot(), node).stream()
-          .filter(id -> !listing.baseline.snapshot().getVersion().contains(id))
-          .toList();
+      return EditAuthors.listUnseen(
+          ContentIds.listIds(listing.state.snapshot(), node),
+          listing.baseline.snapshot().getVersion());
     } catch (InvalidOperationException | ArchiveUnavailableException e) {
       return List.of(); // The state is older than its baseline, or its memory area is not fetched.
     }

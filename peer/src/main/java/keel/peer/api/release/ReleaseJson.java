@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.util.HexFormat;
 import keel.core.Release;
 import keel.formats.json.Json;
+import keel.peer.control.ReleaseOrder;
 import keel.peer.past.StateReader;
 import keel.peer.people.Claim;
 import keel.peer.people.People;
@@ -21,7 +22,7 @@ public final class ReleaseJson {
       JsonGenerator json, StateReader reader, History history, People people) throws IOException {
     SignedReleases releases = new SignedReleases(history.present().getReleases(), people);
     json.writeArrayFieldStart("items");
-    for (Release release : releases.releases().listAll()) {
+    for (Release release : new ReleaseOrder(history.present()).listReleases()) {
       json.writeStartObject();
       writeFields(json, release, people);
       json.writeBooleanField("isAmbiguous", releases.isAmbiguous(release));

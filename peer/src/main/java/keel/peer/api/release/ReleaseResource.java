@@ -4,22 +4,26 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import keel.core.FixedVersion;
+import keel.core.Id;
 import keel.core.Operation;
 import keel.core.Release;
 import keel.core.ReleasedContent;
 import keel.core.document.DocumentSnapshot;
+import keel.core.history.Releases;
 import keel.formats.Formats;
 import keel.formats.json.JsonReader;
 import keel.formats.jsonl.NodeJson;
 import keel.peer.api.context.ApiContext;
 import keel.peer.api.context.Authorizer;
 import keel.peer.api.context.CheckedStates;
+import keel.peer.api.context.EditRouter;
 import keel.peer.api.context.RequestBody;
-import keel.peer.api.edit.EditSubmissionResource;
 import keel.peer.api.edit.KeyedEdits;
 import keel.peer.control.Fields;
+import keel.peer.control.ReleaseOrder;
 import keel.peer.http.Exchange;
 import keel.peer.http.HttpException;
 import keel.peer.http.JsonFields;
@@ -63,12 +67,8 @@ final class ReleaseResource {
    */
   void issueRelease(Exchange exchange) throws IOException {
     RequestBody request = new RequestBody(exchange, "name", "author", "passphrase", "version");
-    String key = EditSubmissionResource.getIdempotencyKey(exchange);
-    CompletableFuture<EditReceipt> first = key == null ? null : context.replica().findReceipt(key);
-    if (first != null) {
-      exchange.sendJsonWhenDone(first, this::encodeReply);
-      return;
-    }
+    String key = EditRouter.getIdempotencyKey(exchange);
+
     String author =
         context
             .authorizer()
@@ -77,24 +77,28 @@ final class ReleaseResource {
     Authorizer.Principal publisher =
         people.hasGrants() ? context.authorizer().requireRole(exchange, Role.PUBLISHER) : null;
     History current = context.pastStates().captureHistory();
-    String name = current.present().getReleases().checkNewName(request.getValue("name"));
+
     requireComplete(current);
     long timeMillis = System.currentTimeMillis();
     exchange.runStepOn(
         context.streamWorker(),
         _ -> {
+          Releases releases = current.present().getReleases();
+          Set<Id> disputedIds = new SignedReleases(releases, people).listDisputedIds();
+          String name = releases.checkNewName(request.getValue("name"), disputedIds);
+          List<Operation> operations =
+              new ArrayList<>(new ReleaseOrder(current.present()).planRelease(name, timeMillis));
           PersonalSigner signer =
               publisher == null
                   ? null
                   : publisher.unlockSigner(people, keyFiles, request.getValue("passphrase"));
           String version = request.findValue("version");
-          History history = version == null ? current : checkedStates.takeState(version, current);
+          History history = version == null ? current : checkedStates.openState(version, current);
           requireComplete(history);
           DocumentSnapshot snapshot = history.present();
           ReleasedContent content = snapshot.deriveReleasedContent();
           snapshot.setReleasedContent(content);
           String sha256 = Formats.hashManual(snapshot);
-          List<Operation> operations = new ArrayList<>();
           if (signer != null) {
             Statement signature =
                 signer.signClaim(
@@ -109,7 +113,8 @@ final class ReleaseResource {
                   FixedVersion.copyOf(snapshot.getVersion()),
                   sha256,
                   snapshot.countConflicts(),
-                  History.compressContent(content)));
+                  History.compressContent(content),
+                  disputedIds));
           context.pastStates().storeRelease(history, sha256);
           exchange.runStepOn(
               exchange.getEventLoop(),
@@ -134,9 +139,7 @@ final class ReleaseResource {
     RequestBody request = new RequestBody(exchange, "release", "reason", "passphrase");
     String reason = Fields.checkText("reason", request.getValue("reason"), false);
     KeyedEdits edits = new KeyedEdits(context.replica());
-    if (edits.repeatReply(exchange, KeyedEdits::encodeReceipt)) {
-      return;
-    }
+
     Authorizer.Principal publisher = context.authorizer().requireRole(exchange, Role.PUBLISHER);
     People people = context.authorizer().getPeople();
     SignedReleases releases =
@@ -159,6 +162,10 @@ final class ReleaseResource {
               exchange.getEventLoop(),
               _ -> edits.submitEdit(exchange, "", operations, KeyedEdits::encodeReceipt));
         });
+  }
+
+  void repeatReply(Exchange exchange, CompletableFuture<EditReceipt> first) {
+    exchange.sendJsonWhenDone(first, this::encodeReply);
   }
 
   private JsonFields encodeReply(EditReceipt receipt) {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import keel.core.DocumentView;
 import keel.core.Id;
@@ -19,6 +20,7 @@ import keel.formats.html.SectionRenderer;
 import keel.formats.picture.BlobSource;
 import keel.formats.presentation.Presenter;
 import keel.formats.presentation.Role;
+import keel.formats.presentation.TargetIndex;
 import keel.formats.xml.Reserved;
 import keel.peer.api.context.ApiContext;
 import keel.peer.api.context.RequestIds;
@@ -30,9 +32,29 @@ import keel.peer.http.Handler;
 import keel.peer.past.PastStates;
 import keel.peer.past.SelectedState;
 import keel.peer.past.StateSelector;
+import org.jspecify.annotations.Nullable;
 
 /** {@code GET /sections/{id}}: the section that holds a node in any state, as read-only HTML. */
 final class SectionResource implements Handler {
+  private static final class LazyTargets implements Supplier<TargetIndex> {
+    private final PresentationQueries queries;
+    private final SelectedState state;
+    private @Nullable TargetIndex index;
+
+    LazyTargets(PresentationQueries queries, SelectedState state) {
+      this.queries = queries;
+      this.state = state;
+    }
+
+    @Override
+    public TargetIndex get() {
+      if (index == null) {
+        index = queries.getCurrentTargets(state);
+      }
+      return index;
+    }
+  }
+
   private final ApiContext context;
   private final PresentationQueries queries;
 
@@ -58,9 +80,10 @@ final class SectionResource implements Handler {
           Presenter presenter = queries.createPresenter(state).selectHull(hull);
           NodeView node = findNearestNode(state.snapshot(), history.present(), id);
           NodeView section = presenter.tree.findSection(node);
+          // The status is that of this state, so the keys must be too.
           SectionRenderer renderer =
               new SectionRenderer(
-                  state.snapshot(), section.id(), hull, () -> queries.getTargets(state));
+                  state.snapshot(), section.id(), hull, new LazyTargets(queries, state));
           SelectedState earlier = baseline == null ? null : states.openState(baseline, history);
           String html =
               renderer.renderSection(

@@ -7,7 +7,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
@@ -22,6 +21,7 @@ import keel.formats.json.Json;
 import keel.formats.json.JsonReader;
 import keel.formats.presentation.Presenter;
 import keel.peer.api.context.ApiContext;
+import keel.peer.api.context.Authorizer;
 import keel.peer.api.context.ListingCache;
 import keel.peer.api.context.Paging;
 import keel.peer.api.context.RequestBody;
@@ -31,6 +31,7 @@ import keel.peer.api.editor.Locator;
 import keel.peer.api.presentation.PresentationQueries;
 import keel.peer.http.Exchange;
 import keel.peer.people.People;
+import keel.peer.people.Role;
 import keel.storage.StoredHistory;
 import keel.storage.directory.DataDirectory;
 import keel.storage.segment.SiteRanges;
@@ -95,8 +96,7 @@ final class ChangeResource {
     }
     Query query =
         new Query(
-            new ListingKey(
-                Objects.requireNonNullElse(exchange.getQueryParameter("reader"), ""), listing),
+            new ListingKey(findReaderName(exchange), listing),
             RequestIds.getSubtreeRoot(exchange, history.snapshot().getRootId()),
             offset,
             exchange.getIntParameter("limit", 20, 1, MAX_SECTION_COUNT),
@@ -106,6 +106,23 @@ final class ChangeResource {
         exchange,
         history.snapshot(),
         (json, presenter) -> writeListing(json, query, history, presenter));
+  }
+
+  /** A listing changes no mark, so it may be that of another person. */
+  private String findReaderName(Exchange exchange) {
+    String name = exchange.getQueryParameter("reader");
+    Authorizer.Principal principal = context.authorizer().findPrincipal(exchange);
+    return name != null ? name : principal != null ? principal.person().name() : "";
+  }
+
+  /** A sign-in overrides {@code requestedName}, and a person's name needs one. */
+  private String authorizeReader(Exchange exchange, String requestedName) {
+    Authorizer authorizer = context.authorizer();
+    return authorizer.findPrincipal(exchange) != null
+            || authorizer.getPeople().listPeople().stream()
+                .anyMatch(each -> each.name().equalsIgnoreCase(requestedName.strip()))
+        ? authorizer.requireRole(exchange, Role.READER).person().name()
+        : requestedName;
   }
 
   /** {@code POST /changes/read}. */
@@ -133,7 +150,7 @@ final class ChangeResource {
         }
       }
       body.expectEnd();
-      String reader = name;
+      String reader = authorizeReader(exchange, name);
       ReadMarks.Token read = decoded;
       DocumentSnapshot snapshot = context.replica().getDocument().createSnapshot();
       exchange.runStepOn(

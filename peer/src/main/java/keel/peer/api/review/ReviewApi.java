@@ -5,10 +5,13 @@ import static io.netty.handler.codec.http.HttpMethod.POST;
 
 import java.util.function.UnaryOperator;
 import keel.peer.api.context.ApiContext;
+import keel.peer.api.context.EditRouter;
+import keel.peer.api.edit.EditSubmissionResource;
 import keel.peer.api.presentation.PresentationQueries;
 import keel.peer.api.recovery.MemoryAreaRetry;
 import keel.peer.http.Handler;
 import keel.peer.http.Router;
+import keel.peer.people.Role;
 import keel.storage.directory.DataDirectory;
 
 /** The routes of this package. */
@@ -17,7 +20,11 @@ public final class ReviewApi {
 
   /** Creates the resources; call it on the event loop. */
   public static void addRoutes(
-      Router router, ApiContext context, PresentationQueries queries, DataDirectory directory) {
+      Router router,
+      EditRouter editRouter,
+      ApiContext context,
+      PresentationQueries queries,
+      DataDirectory directory) {
     UnaryOperator<Handler> withRetry = handler -> new MemoryAreaRetry(context.replica(), handler);
     ConflictResource conflicts = new ConflictResource(context, queries);
     router.addRoute(GET, "/conflicts", withRetry.apply(conflicts::listConflicts));
@@ -30,12 +37,25 @@ public final class ReviewApi {
     router.addRoute(GET, "/edits/{id}/origin", new OriginResource(context)::describeOrigin);
     router.addRoute(GET, "/edits", withRetry.apply(new EditListResource(context, queries)));
     router.addRoute(GET, "/nodes/{id}/size", withRetry.apply(new SubtreeSizeResource(context)));
+    EditSubmissionResource submissions = new EditSubmissionResource(context);
     RevertResource reverts = new RevertResource(context, queries);
-    router.addRoute(POST, "/edits/{id}/revert", withRetry.apply(reverts::revertEdits));
-    router.addRoute(POST, "/reverts", withRetry.apply(reverts::revertEdits));
+    editRouter.addRoute(
+        "/edits/{id}/revert",
+        Role.AUTHOR,
+        withRetry.apply(reverts::revertEdits),
+        (exchange, first) -> submissions.sendReceipt(exchange, first, /* listsSkipped= */ true));
+    editRouter.addRoute(
+        "/reverts",
+        Role.AUTHOR,
+        withRetry.apply(reverts::revertEdits),
+        (exchange, first) -> submissions.sendReceipt(exchange, first, /* listsSkipped= */ true));
     router.addRoute(POST, "/reverts/preview", withRetry.apply(reverts::previewRevert));
     ReplacementResource replacements = new ReplacementResource(context, queries);
-    router.addRoute(POST, "/replacements", withRetry.apply(replacements::replaceText));
+    editRouter.addRoute(
+        "/replacements",
+        Role.AUTHOR,
+        withRetry.apply(replacements::replaceText),
+        (exchange, first) -> submissions.sendReceipt(exchange, first, /* listsSkipped= */ false));
     router.addRoute(POST, "/replacements/preview", replacements::previewReplacement);
     ChangeResource changes = new ChangeResource(context, queries, directory);
     router.addRoute(GET, "/changes", withRetry.apply(changes::listChanges));
