@@ -164,6 +164,25 @@ class WordConstructsTest {
   }
 
   @Test
+  void referenceThatSaysStepKeepsItsProcedure() throws IOException {
+    ImportedManual manual =
+        word.addNumbering("decimal Step %1")
+            .importBody(
+                formatItem(0, formatBookmark("Drain") + formatRun("Drain.")),
+                formatParagraph(formatRun("Redo ") + formatField("REF Drain \\r", "Step 1")));
+    assertThat(printManual(manual)).endsWith("Redo Step 1");
+  }
+
+  @Test
+  void countedFootnoteTakesNoFixedNumber() throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("notes.xml"),
+            "<article><para>A<footnote><para>Oiled.</para></footnote></para><para>B<footnote label='1'><para>Dry.</para></footnote></para></article>");
+    assertThat(printManual(Formats.importFile(file))).contains("[2] Oiled.", "[1] Dry.");
+  }
+
+  @Test
   void notesKeepTheNumbersOfWord() throws IOException {
     StringBuilder footnotes = new StringBuilder();
     for (int id = 1; id <= 3; id++) {

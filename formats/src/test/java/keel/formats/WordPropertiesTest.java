@@ -39,6 +39,7 @@ class WordPropertiesTest {
           new Run("W", "<w:rFonts w:hAnsi='Symbol MT'/>", "Ω"),
           new Run("mW", "<w:caps/>", "MW"),
           new Run("µm", "<w:caps/>", "µM"),
+          new Run("m", "<w:caps/><w:rFonts w:ascii='Symbol'/>", "µ"),
           new Run("kw", "<w:rStyle w:val='Capitals'/>", "KW"),
           new Run("kW", "<w:rStyle w:val='Capitals'/><w:caps w:val='0'/>", "kW"),
           new Run("3", "<w:vertAlign w:val='superscript'/>", "^(3)"),

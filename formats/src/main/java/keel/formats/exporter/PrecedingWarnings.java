@@ -27,6 +27,9 @@ public final class PrecedingWarnings {
    */
   private static final int MAX_ALTERNATIVE_COUNT = 16;
 
+  private static final Set<String> DEFINITION_TYPES =
+      Set.of("definitionListItem", "dlentry", "varlistentry");
+
   /** {@code conditions} are those of the nodes through which the search has reached it. */
   private record PendingNode(Id id, Presenter presenter, List<String> conditions) {}
 
@@ -118,7 +121,7 @@ public final class PrecedingWarnings {
       }
       List<String> conditions =
           Stream.concat(
-                  outerConditions.stream(),
+                  Stream.concat(outerConditions.stream(), describeEntry(node, next.presenter)),
                   next.presenter.listConditionNotices(node).stream().map(Presentation.Notice::text))
               .distinct()
               .toList();
@@ -131,6 +134,19 @@ public final class PrecedingWarnings {
         pending.push(new PendingNode(reused.id(), reusePresenter, conditions));
       }
     }
+  }
+
+  /** A warning in a row or under a term applies to that one, which its first child names. */
+  private Stream<String> describeEntry(NodeView node, Presenter nodePresenter) {
+    boolean isRow = Role.fromType(node.type()) == Role.ROW;
+    if (!isRow && !DEFINITION_TYPES.contains(node.type())) {
+      return Stream.of();
+    }
+    return tree.getChildren(node).stream()
+        .limit(1)
+        .map(id -> nodePresenter.summarizeNode(tree.getNode(id)).text())
+        .filter(name -> !name.isEmpty())
+        .map(name -> (isRow ? "In the row “" : "Under “") + name + "”");
   }
 
   private static void pushNodes(

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.IntSummaryStatistics;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -68,12 +69,16 @@ final class SectionNumbers {
         : new Numeral(word + " " + number, word + " " + number, number);
   }
 
-  /** Counts the footnotes of its section that precede the text of {@code node}. */
+  /**
+   * Counts the footnotes of its section that precede the text of {@code node}, on from the highest
+   * fixed number there, so that no number occurs twice.
+   */
   int countFootnotesBefore(NodeView node) {
     NodeView section = tree.findSection(node);
     Map<Id, Integer> counts = footnoteCounts.get(section.id());
     if (counts == null) {
       List<Id> holders = new ArrayList<>();
+      IntSummaryStatistics fixedNumbers = new IntSummaryStatistics();
       tree.walkNodes(
           section,
           other -> {
@@ -81,13 +86,15 @@ final class SectionNumbers {
             for (Mark mark : other.marks()) {
               if (isInSection && Profile.FOOTNOTES.contains(mark.type())) {
                 holders.add(other.id());
+                String label = mark.attributes().getOrDefault("label", "");
+                fixedNumbers.accept(label.matches("[0-9]{1,8}") ? Integer.parseInt(label) : 0);
               }
             }
             return isInSection;
           });
       counts = new HashMap<>();
       for (int index = 0; index < holders.size(); index++) {
-        counts.putIfAbsent(holders.get(index), index);
+        counts.putIfAbsent(holders.get(index), fixedNumbers.getMax() + index);
       }
       footnoteCounts.put(section.id(), counts);
     }

@@ -226,7 +226,8 @@ public final class Warnings {
       hasColumnHeadings |=
           isHeadingRow && texts.stream().filter(SignalWords::hasLetter).count() > 1;
       for (int index = 0; index < cells.size(); index++) {
-        boolean isValue = SignalWords.isTableValue(texts, index, isHeadingRow, isFirstRow);
+        boolean isValue =
+            SignalWords.isTableValue(texts, index, isHeadingRow, isFirstRow && !pending.isEmpty());
         for (NodeView node : cells.get(index)) {
           boolean isEntry = Role.fromType(node.type()) == Role.ENTRY;
           if (isValue) {

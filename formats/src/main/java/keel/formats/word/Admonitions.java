@@ -30,6 +30,13 @@ final class Admonitions {
     return getType(SignalWords.findUnambiguousLevel(text));
   }
 
+  /** One style may serve warnings and cautions, but no word demotes a danger or makes a note. */
+  static String selectType(String styleType, String signalType) {
+    boolean isDemotion =
+        styleType.equals("danger") || (signalType.equals("note") && !styleType.isEmpty());
+    return signalType.isEmpty() || isDemotion ? styleType : signalType;
+  }
+
   static String getType(String level) {
     return level.replace("notice", "note");
   }
@@ -87,8 +94,9 @@ final class Admonitions {
     }
     List<XmlNode> cells = new ArrayList<>();
     boolean hasColumns = false;
-    boolean isFirstRow = true;
-    for (XmlNode rowGroup : block.node().getChildren().getLast().getChildren()) {
+    List<XmlNode> rowGroups = block.node().getChildren().getLast().getChildren();
+    boolean isFirstRow = rowGroups.stream().mapToInt(group -> group.getChildren().size()).sum() > 1;
+    for (XmlNode rowGroup : rowGroups) {
       for (XmlNode row : rowGroup.getChildren()) {
         unwrapTableValues(row, rowGroup.name.equals("thead"), isFirstRow);
         List<XmlNode> rowCells =

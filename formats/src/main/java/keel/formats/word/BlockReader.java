@@ -178,7 +178,7 @@ final class BlockReader {
     List<XmlNode> lines = content.buildLines();
     String text = lines.isEmpty() ? "" : Block.collectText(lines.getFirst());
     String signalType = Admonitions.findSignalType(text);
-    String admonitionType = signalType.isEmpty() ? styleType : signalType;
+    String admonitionType = Admonitions.selectType(styleType, signalType);
     if (marker != null && marker.isBullet() && (lines.isEmpty() || !styleType.isEmpty())) {
       marker = null;
     }

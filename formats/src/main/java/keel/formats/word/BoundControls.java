@@ -92,7 +92,9 @@ final class BoundControls {
           "t", Map.of(), List.of(), pendingTexts.isEmpty() ? "" : pendingTexts.removeFirst());
     }
     List<WordElement> children = new ArrayList<>();
-    element.children().forEach(child -> children.add(replaceText(child, pendingTexts)));
+    element.children().stream()
+        .filter(child -> !element.name().equals("r") || child.name().matches("t|rPr"))
+        .forEach(child -> children.add(replaceText(child, pendingTexts)));
     return element.withChildren(children);
   }
 

@@ -89,7 +89,11 @@ final class Boxes {
         continue;
       }
       Numbering.Marker marker = block.marker();
-      if (marker != null && hasAdmonition && marker.ordinal() == 1 && marker.level() == 0) {
+      if (marker != null
+          && hasAdmonition
+          && marker.ordinal() == 1
+          && marker.level() == 0
+          && !continuesOutside(blocks, end, marker)) {
         ownListIds.add(marker.listId());
       }
       if (frame.outline.isEmpty()
@@ -104,6 +108,26 @@ final class Boxes {
     return end;
   }
 
+  /** Returns whether the list that starts at {@code start} has a later item in another frame. */
+  private boolean continuesOutside(List<Block> blocks, int start, Numbering.Marker first) {
+    for (Block block : blocks.subList(start + 1, blocks.size())) {
+      Numbering.Marker marker = block.marker();
+      if (block.kind() == Kind.HEADING
+          || (marker != null
+              && marker.level() == 0
+              && marker.ordinal() == 1
+              && !marker.isBullet())) {
+        break;
+      } else if (marker != null
+          && !marker.isBullet()
+          && marker.listId().equals(first.listId())
+          && !getFrame(block).equals(getFrame(blocks.get(start)))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private boolean isBanner(List<Block> blocks, int index) {
     return isAdmonition(blocks.get(index))
         && SignalWords.isBareWord(Block.collectText(blocks.get(index).node()))
@@ -113,9 +137,12 @@ final class Boxes {
 
   /** Each signal word starts a warning. The first one also takes what precedes it in the box. */
   private List<Block> convertBox(List<Block> blocks, int indent, boolean mayBeWarning) {
-    if (blocks.stream().noneMatch(Boxes::isAdmonition)) {
+    if (!isAdmonition(blocks.getFirst())
+        && blocks.stream()
+            .allMatch(block -> !isAdmonition(block) || block.node().name.equals("note"))) {
       String text = readFirstText(blocks);
-      String level = SignalWords.findFirstWordLevel(text);
+      String level =
+          mayBeWarning ? SignalWords.findFirstWordLevel(text) : SignalWords.findLevel(text);
       XmlNode box =
           Block.createElement(
               SignalWords.isWarningLevel(level) ? Admonitions.getType(level) : "sidebar",
@@ -138,10 +165,11 @@ final class Boxes {
       }
       String type = block.node().name;
       // A note within a warning's box does not end that warning.
-      if (types.isEmpty()
-          || (!type.equals("note")
-              && (!type.equals(types.getLast())
-                  || !Admonitions.findSignalType(Block.collectText(block.node())).isEmpty()))) {
+      if (type.equals("note")
+          ? types.isEmpty() && parts.getLast().isEmpty()
+          : types.isEmpty()
+              || !type.equals(types.getLast())
+              || !Admonitions.findSignalType(Block.collectText(block.node())).isEmpty()) {
         parts.addAll(types.isEmpty() ? List.of() : List.of(new ArrayList<>()));
         types.add(type);
       }

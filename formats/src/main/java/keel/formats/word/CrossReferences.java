@@ -117,6 +117,7 @@ final class CrossReferences {
     for (Occurrence occurrence : occurrences) {
       if (occurrence.target != null
           && occurrence.reference.showsNumber
+          && !Block.collectText(occurrence.link).regionMatches(true, 0, "step", 0, 4)
           && (Block.collectText(occurrence.link).startsWith("[")
               || OTHER_NOUN.matcher(occurrence.getPrecedingText()).find())) {
         plainItems.add(occurrence.target);

@@ -199,7 +199,11 @@ final class InlineReader {
               : "\uF000";
       return Symbols.decodeText(text, content.getAttribute("font"), conversion.report);
     }
-    String text = content.text();
+    String text =
+        Symbols.decodeText(
+            content.text(),
+            properties.findAttribute("rFonts", "asciiTheme", "ascii", "hAnsi"),
+            conversion.report);
     boolean hasCapitals = properties.findProperty("caps").isEnabled();
     if ((hasCapitals || properties.findProperty("smallCaps").isEnabled())
         && LOWERCASE_UNIT.matcher(text).find()) {
@@ -214,10 +218,7 @@ final class InlineReader {
               .matcher(text)
               .replaceAll(letters -> letters.group().toUpperCase(Locale.ROOT));
     }
-    return Symbols.decodeText(
-        text,
-        properties.findAttribute("rFonts", "asciiTheme", "ascii", "hAnsi"),
-        conversion.report);
+    return text;
   }
 
   /** Returns whether the rest of {@code run} was the note's custom mark, which is now its label. */

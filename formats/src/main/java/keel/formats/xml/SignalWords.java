@@ -121,7 +121,8 @@ public final class SignalWords {
 
   /**
    * Returns whether the cell {@code cellIndex} of a row with {@code cellTexts} is a signal word
-   * that only names a column or a value, as in a table of alarm limits.
+   * that only names a column or a value, as in a table of alarm limits. {@code isFirstRow} is false
+   * for the only row of a table.
    */
   public static boolean isTableValue(
       List<String> cellTexts, int cellIndex, boolean isHeadingRow, boolean isFirstRow) {
@@ -131,7 +132,17 @@ public final class SignalWords {
     }
     long textCellCount = cellTexts.stream().filter(SignalWords::hasLetter).count();
     if (isHeadingRow) {
-      return textCellCount > 1;
+      // "WARNING | Hot steam" and "Warning | Advarsel" head one warning, not two columns.
+      boolean isOneLevel =
+          cellTexts.stream()
+              .filter(SignalWords::hasLetter)
+              .allMatch(other -> findWordLevel(other).equals(findFirstWordLevel(text)));
+      boolean isBanner =
+          cellIndex == 0
+              && textCellCount == 2
+              && isUpperCase(text)
+              && !isBareWord(cellTexts.getLast());
+      return textCellCount > 1 && !isOneLevel && !isBanner;
     }
     return cellTexts.subList(0, cellIndex).stream().anyMatch(SignalWords::hasLetter)
         ? isFirstRow || !isUpperCase(text)
