@@ -48,6 +48,7 @@ One caret rule replaces `typing-run.ts` and `leading-line.ts`: for 3 s after a c
 Its first version lost that junction in an undo, which fused two words in 2 of the first 5 runs with corrections.
 
 A Backspace that had waited was replayed by selecting its character, which ended the undo step. An undo then left half of a word, in 6 of the first 35 runs on one peer.
+Two more of those runs fused words, because the 3 s had passed while a key waited for the other tab. They now count from the key.
 
 ## Measurements
 
@@ -57,6 +58,6 @@ The three reproduction scripts of ordinary keys pass, and so do the 59 older one
 
 - Colleagues see a word when it is finished, and the last one 5.5 s after its last key. An API client's edit waits behind an unfinished word on its peer.
 - A deferred edit delays all later ones on that peer, also those of other sections.
-- On a shared page, the first key after a caret movement waits for the peer, for at most 2 s. It waits for another tab's word for at most 15 s.
+- On a shared page, the first key after a caret movement waits for the peer, for at most 2 s. It waits for another tab's word, which counts as finished after 15 s.
 - An editor renews its burst four times a second.
 - An API client that sends single keys without the headers is merged key by key, as before.

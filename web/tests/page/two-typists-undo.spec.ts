@@ -1,6 +1,6 @@
 /** Undo while two users type in one paragraph, with a fixed order of their keys. */
 import { SKIPPED_UNDO_NOTICE } from "../../src/common/page-contract";
-import { expect } from "../support/fixtures";
+import { expect, waitUntilSaved } from "../support/fixtures";
 import { advanceClock, PAUSE_MILLIS, expectTexts } from "./support";
 import { test } from "./two-typists";
 
@@ -118,7 +118,11 @@ test("keys that are queued while a colleague undoes a split are saved", async ({
   await ann.typeText("34");
   const releaseRequest = await ann.typeDelayedText("56");
 
-  await bo.undoStep();
+  // The undo waits for Ann's word until it times out.
+  await bo.page.keyboard.press("Control+z");
+  await expect(bo.page.getByTestId("page-wait")).toContainText("Another tab");
+  await advanceClock(bo.page, 30_000);
+  await waitUntilSaved(bo.page);
   await releaseRequest();
   await ann.typeText("7");
 

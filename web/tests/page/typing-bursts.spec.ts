@@ -180,6 +180,35 @@ test("a corrected word that has waited for another tab is one undo step", async 
   await bo.expectExport("para:48 Go on");
 });
 
+test("keys that have waited for another tab form no word with its number", async ({
+  openTypists,
+}) => {
+  const [ann, bo] = await openTypists("Set to ");
+  for (const typist of [bo, ann]) await typist.selectText("Set to |");
+  await ann.typeKeys("125");
+  await expectTexts(bo.page, ["Set to 125"]);
+  await bo.page.keyboard.type("48");
+  await expect(bo.page.getByTestId("page-wait")).toContainText("Another tab");
+
+  await advanceClock(bo.page, 4000);
+  await advanceClock(ann.page, 6000);
+
+  await bo.expectExport("para:Set to 48 125");
+});
+
+test("keys on a shared page do not wait for a peer that hangs", async ({ openRemoteTypists }) => {
+  const [ann, bo] = await openRemoteTypists("Go");
+  await bo.selectText("Go|");
+  await bo.typeText(" on");
+  await ann.page.route("**/bursts/*", () => {});
+  await ann.selectText("|Go on");
+  await ann.page.keyboard.type("Now ");
+
+  await advanceClock(ann.page, 2500);
+
+  await expect.poll(() => readTexts(ann.page)).toEqual(["Now Go on"]);
+});
+
 test("the keys of a single user wait for no request of a burst", async ({ openSection }) => {
   const section = await openSection(createParagraph("Drain"));
   const { page } = section;
