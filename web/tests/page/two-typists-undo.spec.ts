@@ -123,6 +123,7 @@ test("keys that are queued while a colleague undoes a split are saved", async ({
   await expect(bo.page.getByTestId("page-wait")).toContainText("Another tab");
   await advanceClock(bo.page, 30_000);
   await waitUntilSaved(bo.page);
+  await advanceClock(bo.page, PAUSE_MILLIS);
   await releaseRequest();
   await ann.typeText("7");
 

@@ -1,5 +1,6 @@
 /** Key sequences of two users that conflict, or could. Every word stays whole, shown or in a side. */
 import { expect, waitForConvergence, waitUntilSaved } from "../support/fixtures";
+import { editConcurrently } from "../support/shell";
 import { expectTexts } from "./support";
 import { test, type Typist } from "./two-typists";
 
@@ -302,4 +303,23 @@ test("the undo of typing that revived a paragraph keeps a colleague's word in it
 
   test.fail();
   await ann.expectExport("para:Use", "para:M8 ");
+});
+
+test("a word that is extended before a conflict leaves no part in a hidden side", async ({
+  openRemoteTypists,
+}) => {
+  const [ann, bo] = await openRemoteTypists("");
+  const { id: node } = (await ann.peer.exportNodes()).find(({ parent }) => parent === ann.id)!;
+  await editConcurrently(ann.peer, bo.peer, async () => {
+    await bo.peer.submitEdit("Bo", { op: "text", node, offset: 0, insert: "B10N" });
+    await ann.peer.submitEdit("Ann", { op: "text", node, offset: 0, insert: "A11M" });
+  });
+
+  await bo.peer.submitEdit("Bo", { op: "text", node, offset: 0, insert: "M " });
+  await bo.peer.submitEdit("Bo", { op: "text", node, offset: 1, insert: "8" });
+
+  const sides = await ann.listSides();
+  expect(sides).toHaveLength(2);
+  test.fail();
+  expect(splitWords(sides.join(" "))).not.toContain("M");
 });
