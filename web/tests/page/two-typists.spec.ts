@@ -12,6 +12,7 @@ for (const [initialText, annText, boText] of [
   }) => {
     const [ann, bo] = await openTypists(initialText);
     for (const typist of [ann, bo]) await typist.selectText(`|${initialText}`);
+    await ann.waitForCarets();
     await ann.typeKeys(annText);
     await bo.page.keyboard.type(boText);
     await expect(bo.page.getByTestId("page-wait")).toContainText("Another tab");

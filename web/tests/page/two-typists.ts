@@ -37,6 +37,13 @@ export class Typist extends OpenSection {
     }
   }
 
+  /** Waits until each page shows the other's caret, so that the next key waits for a burst. */
+  async waitForCarets(): Promise<void> {
+    for (const page of [this.page, this.colleaguePage]) {
+      await expect(page.locator(".page-remote-caret")).toBeVisible();
+    }
+  }
+
   /** Ends the bursts of both users, so that their peers exchange all edits. */
   async endBursts(): Promise<void> {
     for (const page of [this.page, this.colleaguePage]) await advanceClock(page, PAUSE_MILLIS);

@@ -170,6 +170,7 @@ test("a corrected word that has waited for another tab is one undo step", async 
   const [ann, bo] = await openTypists("Go");
   await ann.selectText("Go|");
   await ann.typeKeys(" on");
+  await expectTexts(bo.page, ["Go on"]);
   await bo.selectText("|Go on");
   for (const key of ["1", "7", "Backspace", "2", "Control+z", "4", "8", " "])
     await bo.page.keyboard.press(key);
@@ -185,6 +186,7 @@ test("keys that have waited for another tab form no word with its number", async
 }) => {
   const [ann, bo] = await openTypists("Set to ");
   for (const typist of [bo, ann]) await typist.selectText("Set to |");
+  await ann.waitForCarets();
   await ann.typeKeys("125");
   await expectTexts(bo.page, ["Set to 125"]);
   await bo.page.keyboard.type("48");
