@@ -60,8 +60,9 @@ on an overloaded machine, and also checks the words of each side:
 | 3000 | First version | 0 of 52 fail | 10 of 53 |
 | 3100 | With the replayed Backspace | 0 of 37 | 4 of 38; in the 3 that were traced, a wait timed out |
 | 3200 | With the times of the junction and of the wait | 3 of 47 | 0 of 46 |
+| 3300 | With the space as its own edit | 0 of 76 | 0 of 77 |
 
-The second and third rows include 6 earlier failing seeds each. In the last three failures, a hidden side had a word's first key. That key and its junction's space were one edit, which the peer
+The second and third rows include 6 earlier failing seeds each, and the last 3. In those three, a hidden side had a word's first key. That key and its junction's space were one edit, which the peer
 copies into the sides of an adjacent conflict, but not the later keys inside it. They are now two edits. The peer's fault remains, as an expected failure in `typing-in-conflict.spec.ts`.
 
 So does an undo of the typing that revived a deleted empty paragraph: it deletes the paragraph again, with a colleague's concurrent word. Running that restore without an inverse was not tried.
