@@ -31,6 +31,11 @@ the [docs](../README.md) describe the present product. Notes on single faults ar
 - [An undo inside a text conflict is skipped](undo-in-a-conflict.md)
 - [Conflicts within one word](word-conflicts.md)
 - [Word import](word-import.md)
+- [Content that arrives under a concurrent hull mark](conditions.md)
+- [A last check of the text merge](last-check.md)
+- [Bursts of typing](typing-bursts.md)
+- [Withdrawals: what a delayed request knows of an undo](withdrawals.md)
+- [What an approval hashes in a manual with hulls](approvals-per-hull.md)
 
 ## Heals, saves and memory
 
@@ -50,6 +55,7 @@ the [docs](../README.md) describe the present product. Notes on single faults ar
 - [Collector, heap and compiler settings](jvm-memory.md)
 - [Starting the JVM](jvm-start.md)
 - [The speed of a merge inside one peer](merge-speed.md)
+- [The costs of a contended paragraph](contended-paragraph-costs.md)
 - [The cost of an edit in a long paragraph](paragraph-cost.md)
 - [CPU time of a receiver and of an idle peer](receiver-cpu.md)
 - [Requests on a small heap](request-memory.md)
@@ -100,6 +106,7 @@ the [docs](../README.md) describe the present product. Notes on single faults ar
 - [Noticing a heal](replication-overlay.md)
 - [The slowest peer of a heal](replication-slowest-peer.md)
 - [Zones: each byte crosses a slow link once](zones.md)
+- [Separate groups: probe what the tree lacks](separate-groups.md)
 - [Revocation](revocation.md)
 
 ## Editor
@@ -124,6 +131,7 @@ the [docs](../README.md) describe the present product. Notes on single faults ar
 - [Fitting the HTML export on a sheet](print-layout.md)
 - [The static site](static-site.md)
 - [Filtering the manual to one hull](hulls.md)
+- [One definition of a warning](warnings.md)
 - [PDF volumes](pdf-export.md)
 - [Starting at logon, the Windows archive, and Firefox](laptops.md)
 
