@@ -29,7 +29,7 @@ final class SalvageCommand implements Callable<Integer> {
   @Option(
       names = "--merge",
       description =
-          "First merge them without the lost edits, which their authors had seen. Those that refer to what a lost edit wrote go on waiting; the exit status is then 1.")
+          "First merge them without the lost edits, which their authors had seen. A deletion or an edit that refers to what a lost one wrote goes on waiting, with the later edits; the exit status is then 1.")
   boolean mergesEdits;
 
   private int editCount;

@@ -7,9 +7,11 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import keel.core.Edit;
+import keel.core.EditStep;
 import keel.core.FixedVersion;
 import keel.core.Id;
 import keel.core.Version;
+import keel.core.document.Document;
 import keel.storage.disk.Disk;
 import keel.storage.file.Quarantine;
 import keel.storage.repair.SalvageFile.Barrier;
@@ -35,14 +37,14 @@ public record WaitingEdits(Disk disk, Version version) {
 
   /**
    * Stops waiting for the edits that no file supplies. The next start applies each edit that names
-   * none of those, up to the first edit of its file that does.
+   * none of those, up to the first edit of its file that does. A deletion goes on waiting: a lost
+   * edit may have moved content out of its subtree, and the deletion does not name that edit.
    */
   public void removeLostPredecessors() throws IOException {
     Version available = findAvailableVersion();
     for (String name : SalvageFile.listNames(disk)) {
       SalvageFile file = SalvageFile.read(disk, name);
-      List<Step> steps = new ArrayList<>(file.steps());
-      steps.replaceAll(step -> limitBarrier(step, available));
+      List<Step> steps = limitBarriers(file.steps(), available);
       if (!steps.equals(file.steps())) {
         Quarantine quarantine = new Quarantine(disk);
         quarantine.addNote(
@@ -51,6 +53,37 @@ public record WaitingEdits(Disk disk, Version version) {
         quarantine.moveFiles(List.of(name));
       }
     }
+  }
+
+  /** Moves the wait for edits outside {@code available} to the first step that may delete. */
+  private List<Step> limitBarriers(List<Step> steps, Version available) {
+    int end = (int) steps.stream().takeWhile(step -> !mayDeleteNodes(step)).count();
+    boolean hasDeletion = end < steps.size();
+    while (hasDeletion && end > 0 && steps.get(end - 1) instanceof Barrier) {
+      end--; // These barriers already precede the deletion.
+    }
+    List<Step> limited = new ArrayList<>();
+    List<Step> postponed = new ArrayList<>();
+    for (Step step : steps.subList(0, end)) {
+      limited.add(limitBarrier(step, available));
+      if (hasDeletion && !limited.getLast().equals(step)) {
+        postponed.add(step);
+      }
+    }
+    limited.addAll(postponed);
+    limited.addAll(steps.subList(end, steps.size()));
+    return limited;
+  }
+
+  private boolean mayDeleteNodes(Step step) {
+    return switch (step) {
+      case Salvaged(Edit edit) ->
+          !version.contains(edit.getId())
+              && Document.listSteps(edit).stream()
+                  .anyMatch(each -> each.action() == EditStep.Action.DELETE);
+      case Barrier barrier ->
+          barrier.composition().length > 0 && !barrier.required().isCoveredBy(version);
+    };
   }
 
   private static Step limitBarrier(Step step, Version available) {

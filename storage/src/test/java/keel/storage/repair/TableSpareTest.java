@@ -18,6 +18,7 @@ import keel.core.EditStep;
 import keel.core.FixedVersion;
 import keel.core.Id;
 import keel.core.Operation;
+import keel.core.Position;
 import keel.core.document.Document;
 import keel.simulateddisk.MemoryDisk;
 import keel.storage.Fixtures;
@@ -100,6 +101,34 @@ class TableSpareTest {
     Fixtures.sendEdits(runtime, laptop, merged);
     merged.runMaintenance();
     assertThat(merged.getDocument().getVersion().contains(dependent)).isTrue();
+    assertThat(merged.getDocument().getTreeHash()).isEqualTo(joiner.getDocument().getTreeHash());
+  }
+
+  @Test
+  void deletionKeepsWaitingForALostMoveOutOfItsSubtree() throws IOException {
+    Id chapter = Fixtures.getChapter(laptop, 0);
+    Id child = laptop.getDocument().getChildren(chapter).getFirst();
+    save(runtime, laptop, new Operation.Move(child, Fixtures.getChapter(laptop, 1), Position.LAST));
+    MemoryDisk joinerDisk = new MemoryDisk();
+    Replica joiner = join(runtime, laptop, joinerDisk);
+    Id unrelated =
+        save(runtime, joiner, new Operation.Relabel(Fixtures.getChapter(joiner, 1), "Unrelated"))
+            .edit();
+    Id deletion = save(runtime, joiner, new Operation.Delete(chapter)).edit();
+    MemoryDisk repaired = destroyTableAndRepair(joinerDisk);
+    runtime.await(join(runtime, origin, repaired).close());
+    runtime.runAllTasks();
+
+    Fixtures.openDirectory(repaired).removeLostPredecessors();
+    List<String> names = SalvageFile.listNames(repaired);
+    Fixtures.openDirectory(repaired).removeLostPredecessors();
+    assertThat(SalvageFile.listNames(repaired)).isEqualTo(names);
+    Replica merged = startPeer(repaired);
+    assertThat(merged.getDocument().getVersion().contains(unrelated)).isTrue();
+    assertThat(merged.getDocument().getVersion().contains(deletion)).isFalse();
+
+    Fixtures.sendEdits(runtime, laptop, merged);
+    merged.runMaintenance();
     assertThat(merged.getDocument().getTreeHash()).isEqualTo(joiner.getDocument().getTreeHash());
   }
 
