@@ -4,10 +4,14 @@ import static keel.storage.Fixtures.submitInsert;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Map;
 import keel.core.Conflict;
 import keel.core.Difference;
 import keel.core.Edit;
 import keel.core.EditRange;
+import keel.core.NodeContent;
+import keel.core.Operation;
+import keel.core.Position;
 import keel.core.codec.Composer;
 import keel.simulateddisk.MemoryDisk;
 import keel.storage.composition.CompositionCodec;
@@ -90,6 +94,41 @@ class StateWithoutHistoryTest {
 
     runtime.await(restored.appendHistory(edits));
     assertThat(restored.getDocument().listConflicts()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"note, Leaks, 1", "note, Lock out, 0", "warning, Leaks, 0"})
+  void insertIsListedOnlyIfItsAttributesAndChildrenAreRepeated(
+      String role, String text, int expectedCount) {
+    Fixtures.create(runtime, disk, Fixtures.createManual(1, 1));
+    Replica restored = Fixtures.open(runtime, disk.copyAfterKill());
+    Replica original = Fixtures.open(runtime, disk);
+    saveSection(original, "note", "Leaks", "first key");
+    for (int index = 0; index < 30; index++) {
+      runtime.await(submitInsert(original, "Step " + index, "key " + index));
+    }
+    List<Edit> edits = Fixtures.readMissing(runtime, original, restored.getSendableVersion());
+    runtime.await(
+        restored.mergeComposition(CompositionCodec.compress(Composer.composeEdits(edits)).bytes()));
+
+    saveSection(restored, role, text, expectedCount == 1 ? "first key" : "another key");
+    restored.runMaintenance();
+
+    assertThat(restored.getDocument().listConflicts()).hasSize(expectedCount);
+  }
+
+  private void saveSection(Replica replica, String role, String text, String key) {
+    NodeContent section =
+        new NodeContent(
+            "section",
+            "Notes",
+            "",
+            Map.of("role", role),
+            List.of(),
+            List.of(NodeContent.of("para", "", text)));
+    Operation insert =
+        new Operation.Insert(Fixtures.getChapter(replica, 0), Position.LAST, section);
+    runtime.await(replica.submitEdit("ada", List.of(insert), key));
   }
 
   @Test

@@ -95,7 +95,7 @@ final class ReturnedEdits implements ReplicaListener {
       if (recentSites.contains(sibling.site())
           && gaps.stream()
               .anyMatch(gap -> gap.to().contains(sibling) && !gap.from().contains(sibling))
-          && hasSameContent(document.getNode(sibling), node)
+          && containsContent(document.getNode(sibling), node)
           && document.listLatestRequests().stream()
               .noneMatch(request -> request.created().contains(sibling))) {
         return sibling;
@@ -104,10 +104,25 @@ final class ReturnedEdits implements ReplicaListener {
     return null;
   }
 
-  private static boolean hasSameContent(NodeView first, NodeView second) {
-    return first.type().equals(second.type())
-        && first.label().equals(second.label())
-        && first.text().equals(second.text());
+  /** Later edits may have added attributes and descendants to {@code earlier}. */
+  private boolean containsContent(NodeView earlier, NodeView inserted) {
+    if (!earlier.type().equals(inserted.type())
+        || !earlier.label().equals(inserted.label())
+        || !earlier.text().equals(inserted.text())
+        || !earlier.attributes().entrySet().containsAll(inserted.attributes().entrySet())) {
+      return false;
+    }
+    Document document = replica.getDocument();
+    List<Id> children = document.getChildren(inserted.id());
+    int matchCount = 0;
+    for (Id candidate : document.getChildren(earlier.id())) {
+      if (matchCount < children.size()
+          && containsContent(
+              document.getNode(candidate), document.getNode(children.get(matchCount)))) {
+        matchCount++;
+      }
+    }
+    return matchCount == children.size();
   }
 
   /** Examines the requests that came as part of the state. The maintenance saves their marks. */
