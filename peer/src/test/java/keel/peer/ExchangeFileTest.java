@@ -83,6 +83,25 @@ class ExchangeFileTest {
   }
 
   @Test
+  void importWaitsForTheBurstThatHoldsANodeOfItsEdits() throws Exception {
+    String node = insertParagraph(office, "Open the valve");
+    importParts(hull, writeParts(office, hull, "")).getJson();
+    hull.applyEdit("{'op':'text','node':'%s','offset':0,'insert':'Wear gloves. '}", node);
+    String picture = insertPicture(hull, 1, 1000);
+    List<byte[]> parts = writeParts(hull, office, "");
+    // Nothing renews the burst, so it ends with its lease.
+    String body = "{\"nodes\":[\"" + node + "\"]}";
+    office
+        .sendRequest(office.createRequest("/bursts/tab").PUT(BodyPublishers.ofString(body)))
+        .getJson();
+
+    importParts(office, parts).getJson();
+
+    assertThat(office.getExport("all")).isEqualTo(hull.getExport("all"));
+    assertThat(office.sendGet("/blobs/" + picture).status()).isEqualTo(200);
+  }
+
+  @Test
   void lostRepeatedAndReorderedFilesGiveTheSameManual() throws Exception {
     List<List<byte[]>> files = new ArrayList<>();
     for (int index = 0; index < 3; index++) {

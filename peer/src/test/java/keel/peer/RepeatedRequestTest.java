@@ -92,6 +92,49 @@ class RepeatedRequestTest {
   }
 
   @Test
+  void copyThatHasRunForgetsTheKeysOfItsOriginalWithItsDeviceKey() throws Exception {
+    Path copy = directory.resolve("copy");
+    JsonNode reply = saveInsertAndStop(directory.resolve("original"));
+    copyFiles(directory.resolve("original"), copy);
+    PeerFixture started = PeerFixture.startPeer(copy, null);
+    PeerFixture.waitUntil(
+        "the id of the copy",
+        () -> Files.mismatch(copy.resolve("copy-id"), directory.resolve("original/copy-id")) >= 0);
+    started.close();
+
+    assertThat(repeatInsertWithNewDeviceKey(copy)).isNotEqualTo(reply);
+  }
+
+  @Test
+  void renamedDirectoryKeepsItsKeysWithoutItsDeviceKey() throws Exception {
+    JsonNode reply = saveInsertAndStop(directory.resolve("original"));
+    Path renamed = Files.move(directory.resolve("original"), directory.resolve("renamed"));
+
+    assertThat(repeatInsertWithNewDeviceKey(renamed)).isEqualTo(reply);
+  }
+
+  private static JsonNode saveInsertAndStop(Path data) throws Exception {
+    try (PeerFixture peer = PeerFixture.createManual(data)) {
+      PeerFixture.waitUntil("the first key", () -> Files.exists(data.resolve("copy-id")));
+      return sendInsert(peer);
+    }
+  }
+
+  private static JsonNode repeatInsertWithNewDeviceKey(Path data) throws Exception {
+    Files.delete(data.resolve("device.key"));
+    DeviceRenewal.renewIdIfKeyIsMissing(data);
+    try (PeerFixture peer = PeerFixture.startPeer(data, null)) {
+      return sendInsert(peer);
+    }
+  }
+
+  private static JsonNode sendInsert(PeerFixture peer) throws Exception {
+    return peer.sendPost(
+            "/edits", "{'operations':[{'op':'insert','parent':'root','node':{'type':'para'}}]}")
+        .getJson();
+  }
+
+  @Test
   void largeRevertListsItsSkippedNodesAfterARestart() throws Exception {
     String request;
     JsonNode first;

@@ -110,6 +110,11 @@ public interface Replica {
    */
   void mergeEdits(List<Edit> edits);
 
+  /** Completes once the document has the edits that {@link #mergeEdits} has accepted so far. */
+  default CompletableFuture<Void> awaitDeferredEdits() {
+    return CompletableFuture.completedFuture(null);
+  }
+
   /**
    * Merges a composition, of which this replica may hold a part, and fails as {@link #mergeEdits}
    * does. Calls may overlap, and take effect in their order; if one fails, so do those that are in

@@ -118,19 +118,14 @@ public final class ExchangeImporter {
         () -> {
           long seenMillis = Math.min(report.millis(), System.currentTimeMillis());
           peer.access().recordSightings(Map.of(writer.high(), seenMillis));
-          peer.replicator().recordVersion(writer.high(), seenMillis, report.version());
           peer.replicator().confirmEdits(stored);
           report.blobKeys().forEach(peer.replicator().getBlobs()::markSent);
+          Receipt receipt =
+              new Receipt(writer.high(), report.millis(), report.isFetching(), report.version());
+          boolean isLatest = peer.replicator().getHoldings().addReceipt(report.copyId(), receipt);
+          // With seenMillis=0, an outdated file cannot lower the recorded version.
           peer.replicator()
-              .getHoldings()
-              .addReceipt(
-                  report.copyId(),
-                  // A clock that is ahead must not outrank the later receipts.
-                  new Receipt(
-                      writer.high(),
-                      Math.min(report.millis(), System.currentTimeMillis()),
-                      report.isFetching(),
-                      report.version()));
+              .recordVersion(writer.high(), isLatest ? seenMillis : 0, report.version());
           return true;
         });
   }
@@ -140,7 +135,7 @@ public final class ExchangeImporter {
       throws ExchangeFileException {
     Counters required = Counters.copyOf(report.version());
     range.to().forEachSite((site, _) -> required.setCounter(site, range.from().getCounter(site)));
-    if (!holdsVersion(required)) {
+    if (!awaitVersion(required)) {
       throw new ExchangeFileException(
           ExchangeFileException.Code.MISSING_EDITS,
           "the file builds on edits that this device lacks, so none is merged. Import it on the device that it was written for; or write a file for %s, which imports it and then writes one for this device"
@@ -151,7 +146,7 @@ public final class ExchangeImporter {
   /** One at a time, since the next one may depend on it. */
   private void mergeDifference(Difference difference) {
     peer.awaitTask(() -> peer.replicator().importDifference(difference));
-    if (!holdsVersion(EditRanges.computeRange(difference).to())) {
+    if (!awaitVersion(EditRanges.computeRange(difference).to())) {
       throw new MalformedDataException("some of its edits could not be merged");
     }
   }
@@ -168,6 +163,14 @@ public final class ExchangeImporter {
             peer.replica()
                 .appendHistory(part.edits())
                 .thenRun(peer.replicator()::onDocumentReplaced));
+  }
+
+  /** Returns whether the document holds {@code version}, at the latest after the deferred edits. */
+  private boolean awaitVersion(Version version) {
+    if (!holdsVersion(version)) {
+      peer.awaitTask(peer.replicator()::awaitDeferredEdits);
+    }
+    return holdsVersion(version);
   }
 
   private boolean holdsVersion(Version version) {

@@ -1,6 +1,7 @@
 package keel.peer.sync;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +34,8 @@ final class DeferredEdits {
   private static final long MAX_INITIAL_AGE_MILLIS = 6000;
 
   /** Edits that arrived together. They end with a finished word, and a part of them may not. */
-  private record Group(List<Edit> edits, Map<Id, Long> originNanosByNode) {
+  private record Group(
+      List<Edit> edits, Map<Id, Long> originNanosByNode, List<CompletableFuture<Void>> waiters) {
     /** Returns the time of the first edit of each of {@code ids} that has one. */
     LongStream streamOriginNanos(Set<Id> ids) {
       return ids.stream().map(originNanosByNode::get).filter(Objects::nonNull).mapToLong(n -> n);
@@ -92,6 +94,17 @@ final class DeferredEdits {
     mergeGroups(List.copyOf(groups));
   }
 
+  /** Completes once the edits that are deferred now are merged, and fails if a merge fails. */
+  CompletableFuture<Void> awaitMerge() {
+    CompletableFuture<Void> merged = new CompletableFuture<>();
+    if (groups.isEmpty()) {
+      merged.complete(null);
+    } else {
+      groups.getLast().waiters.add(merged);
+    }
+    return merged;
+  }
+
   /** Returns the age of the oldest edit that changes one of {@code ids}, or -1 if there is none. */
   long findWaitingMillis(Set<Id> ids) {
     long nowNanos = scheduler.getNanoTime();
@@ -139,7 +152,7 @@ final class DeferredEdits {
       long originNanos = scheduler.getNanoTime() - TimeUnit.MILLISECONDS.toNanos(ageMillis);
       Document.listEditedNodes(edit).forEach(id -> originNanosByNode.putIfAbsent(id, originNanos));
     }
-    return new Group(List.copyOf(edits), originNanosByNode);
+    return new Group(List.copyOf(edits), originNanosByNode, new ArrayList<>());
   }
 
   /** After an exception the {@code first} groups stay deferred. Invalid edits are dropped. */
@@ -149,11 +162,21 @@ final class DeferredEdits {
     }
     List<Edit> edits = first.stream().flatMap(group -> group.edits.stream()).toList();
     try {
+      mergeBatch(edits);
+    } catch (RuntimeException e) {
+      groups.forEach(group -> group.waiters.forEach(waiter -> waiter.completeExceptionally(e)));
+      throw e;
+    }
+    first.forEach(_ -> byteCount -= groups.remove().countBytes());
+    first.forEach(group -> group.waiters.forEach(waiter -> waiter.complete(null)));
+  }
+
+  private void mergeBatch(List<Edit> edits) {
+    try {
       merger.accept(edits);
     } catch (MalformedDataException e) {
       mergeValidEdits(edits);
     }
-    first.forEach(_ -> byteCount -= groups.remove().countBytes());
   }
 
   private void mergeValidEdits(List<Edit> edits) {

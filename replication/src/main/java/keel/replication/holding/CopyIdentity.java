@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Predicate;
 import keel.core.ByteReader;
 import keel.core.MalformedDataException;
 import keel.replication.wire.StateEnvelope;
@@ -43,12 +44,16 @@ record CopyIdentity(long deviceKey, DirectoryLocation location, List<Long> copyI
         : create(deviceKey, location, stored.copyIds);
   }
 
-  /** Returns false if {@code state} shows that its directory has last run somewhere else. */
-  static boolean mayHaveRunAt(byte[] state, String hostAndPath) {
+  /**
+   * Returns whether {@code state} is of a copy that has run, or was stored by another directory.
+   */
+  static boolean isCopy(byte[] state, Predicate<String> isOtherDirectory) {
     try {
-      return decode(state).location.hostAndPath().equals(hostAndPath);
+      CopyIdentity stored = decode(state);
+      return !stored.listAncestorIds().isEmpty()
+          || isOtherDirectory.test(stored.location.hostAndPath());
     } catch (MalformedDataException e) {
-      return true;
+      return false;
     }
   }
 

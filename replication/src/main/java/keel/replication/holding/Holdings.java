@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import keel.core.ByteReader;
 import keel.core.ByteWriter;
@@ -180,9 +181,13 @@ public final class Holdings {
     return identity;
   }
 
-  /** Returns whether {@code identityState}, of {@link #start}, was stored at another location. */
-  public static boolean isCopiedState(byte[] identityState, String hostAndPath) {
-    return !CopyIdentity.mayHaveRunAt(identityState, hostAndPath);
+  /**
+   * Returns whether {@code identityState}, of {@link #start}, belongs to a copy of a directory.
+   *
+   * @param isOtherDirectory tests the {@code hostAndPath} of the latest start
+   */
+  public static boolean isCopiedState(byte[] identityState, Predicate<String> isOtherDirectory) {
+    return CopyIdentity.isCopy(identityState, isOtherDirectory);
   }
 
   /** Yields the reports by device key. A device of which no reachable peer has one is absent. */
@@ -231,10 +236,18 @@ public final class Holdings {
     return end;
   }
 
-  /** Keeps a receipt that came in an exchange file, unless a later one of that copy is kept. */
-  public void addReceipt(long copyId, Receipt receipt) {
-    table.addReceipt(new CopyKey(receipt.deviceKey(), copyId), receipt);
+  /**
+   * Keeps a receipt that came in an exchange file, or returns false if a later one of that copy is
+   * kept.
+   */
+  public boolean addReceipt(long copyId, Receipt receipt) {
+    boolean isLatest =
+        table.addReceipt(
+            new CopyKey(receipt.deviceKey(), copyId),
+            receipt,
+            context.scheduler.getWallClockMillis());
     saveReceipts();
+    return isLatest;
   }
 
   /** Returns what distinguishes this directory from its copies, after {@link #start}. */

@@ -59,12 +59,24 @@ final class ReceiptTable {
         new Receipt(change.deviceKey(), change.millis(), change.isFetching(), counters));
   }
 
-  void addReceipt(CopyKey copy, Receipt receipt) {
+  /**
+   * Keeps {@code receipt} if it is the latest of {@code copy}, and returns whether it is. Its clock
+   * may have been set back since a receipt dated after {@code nowMillis}, so more edits outrank
+   * that.
+   */
+  boolean addReceipt(CopyKey copy, Receipt receipt, long nowMillis) {
     Receipt known = receipts.get(copy);
-    if (known == null || known.millis() <= receipt.millis()) {
+    boolean isLatest =
+        known == null
+            || known.millis() <= receipt.millis()
+            || (known.millis() > nowMillis
+                && receipt.millis() <= nowMillis
+                && !receipt.counters().isCoveredBy(known.counters()));
+    if (isLatest) {
       putReceipt(copy, receipt);
       hasUnsavedDeparture = true;
     }
+    return isLatest;
   }
 
   private void putReceipt(CopyKey copy, Receipt receipt) {
