@@ -365,7 +365,7 @@ for (const { files, stored, expected, printed = expected } of [
   {
     files: QUANTITY_MODULE,
     stored: "Use 202 now",
-    expected: "Use 20 ±2 now",
+    expected: "Use 20 ±2 [N.m] now",
     printed: "Use 20 ±2 N.m now",
   },
 ]) {
