@@ -159,6 +159,17 @@ test("search finds superscript units and full-width text", async ({ startPeers, 
     expect(await searchSite(page, query), query).toEqual([]);
 });
 
+test("search finds an exponent that is typed as a superscript digit", async ({
+  startPeers,
+  page,
+}, info) => {
+  const [peer] = await startPeers(MANUAL, 1);
+  await page.goto(`${await exportSite(peer, info.outputPath("site"))}index.html`);
+  const headings = await searchSite(page, "10⁵");
+  test.fail();
+  expect(headings).toEqual(["1.1 Removal"]);
+});
+
 test("a result opens its row in a long table", async ({ startPeers, page }, info) => {
   const rows = Array.from({ length: 2000 }, (_, index) => [
     `PN-${index}`,
