@@ -54,6 +54,19 @@ test("a word is published after a crash of the peer", async ({ openRemoteTypists
   await expectTexts(bo.page, ["Torque to 1250"]);
 });
 
+test("two words before a sentence with a digit are both shown", async ({ openRemoteTypists }) => {
+  const [ann, bo] = await openRemoteTypists("Torque to 50 Nm now");
+  for (const typist of [ann, bo]) await typist.selectText("|Torque to 50 Nm now");
+
+  for (const [annKey, boKey] of ["CW", "ha", "ei", "ct", "k.", "  "]) {
+    await ann.typeKeys(annKey!);
+    await bo.typeKeys(boKey!);
+  }
+
+  expect(await ann.readSectionText()).toMatch(/^(Check Wait\.|Wait\. Check) Torque to 50 Nm now$/);
+  expect(await ann.listSides()).toEqual([]);
+});
+
 for (const pauseMillis of [0, 5000]) {
   test(`two words at one offset are both shown, with ${pauseMillis} ms between their keys`, async ({
     openRemoteTypists,
@@ -95,6 +108,7 @@ for (const keys of [["1"], ["1", "7", "Backspace"]]) {
     await page.unrouteAll({ behavior: "wait" });
 
     expect((await ann.listSides()).toSorted()).toEqual(["Use 125 Nm", "Use 346 Nm"]);
+    expect(await ann.readSectionText()).toBe("Use 125 Nm");
   });
 }
 

@@ -1,4 +1,5 @@
 /** Key sequences of two users that conflict, or could. Every word stays whole, shown or in a side. */
+import { SKIPPED_UNDO_NOTICE } from "../../src/common/page-contract";
 import { expect, waitForConvergence, waitUntilSaved } from "../support/fixtures";
 import { editConcurrently } from "../support/shell";
 import { expectTexts } from "./support";
@@ -15,6 +16,15 @@ interface Scenario {
   words: string;
   /** The further words that may be, because a user saw them whole. */
   oldWords?: string;
+  expected?: MergeResult;
+}
+
+interface MergeResult {
+  paragraphs: string[];
+  /** The sides of all conflicts, in the listed order. U+2029 is a paragraph break. */
+  sides: string[];
+  /** The space that separates two concurrent insertions can start a paragraph. */
+  ignoresLeadingSpace?: boolean;
 }
 
 const SCENARIOS: Record<string, Scenario> = {
@@ -22,6 +32,7 @@ const SCENARIOS: Record<string, Scenario> = {
     texts: ["Use", "50 bolts"],
     steps: ["A:Use|", "B:|50 bolts", "A: M", "B:<Backspace>", "A:12", "B: "],
     words: "Use M12 50 bolts",
+    expected: { paragraphs: ["Use M12 50 bolts"], sides: [] },
   },
   "Home and Backspace follow a word that conflicts": {
     texts: ["open valve 2"],
@@ -35,27 +46,32 @@ const SCENARIOS: Record<string, Scenario> = {
       "A:<Backspace>",
     ],
     words: "Now open valve 2 3",
+    expected: { paragraphs: ["open valve 3"], sides: ["open valve 3", "Now open valve 2"] },
   },
   "one of two values is undone and retyped": {
     texts: ["Set to "],
     steps: ["A:Set to |", "B:Set to |", "A:125", "B:480 ", "A:<Control+z>", "A:130"],
     words: "Set to 130 480",
+    expected: { paragraphs: ["Set to 130"], sides: ["Set to 130", "Set to 480 "] },
   },
   "a word precedes an unfinished number": {
     texts: ["bar"],
     steps: ["A:|bar", "B:|bar", "A:125", "B:M", "A: ", "B:8", "A:<Control+z>", "B: "],
     words: "M8 bar",
     oldWords: "125",
+    expected: { paragraphs: ["M8 bar"], sides: [] },
   },
   "End follows a number before which a colleague types": {
     texts: [""],
     steps: ["A:|", "B:|", "A:125", "B:M", "A:<End>", "B:8 ", "A: Nm"],
     words: "M8 125 Nm",
+    expected: { paragraphs: ["125 Nm"], sides: ["125 Nm", "M8 "] },
   },
   "a correction crosses an Enter": {
     texts: ["50 bar"],
     steps: ["A:|50 bar", "B:|50 bar", "B:125", "A:4", "B:\n", "A:7", "A:<Backspace>", "A:8 "],
     words: "125 48 50 bar",
+    // No `expected`: whether the Enter conflicts varies between runs with one order of site ids.
   },
   "a correction crosses the undo of an Enter": {
     texts: ["50 bar"],
@@ -72,6 +88,7 @@ const SCENARIOS: Record<string, Scenario> = {
       "A:8 ",
     ],
     words: "125 48 50 bar",
+    expected: { paragraphs: ["48 125 50 bar"], sides: [] },
   },
   "arrow keys precede a colleague's number": {
     texts: ["50 bar"],
@@ -86,6 +103,7 @@ const SCENARIOS: Record<string, Scenario> = {
       "B: ",
     ],
     words: "M8 12 48000 50 bar",
+    // No `expected`: the merge shows both values with two spaces between them, and no conflict.
   },
   "one of two lines is undone": {
     texts: ["50 bar"],
@@ -101,6 +119,7 @@ const SCENARIOS: Record<string, Scenario> = {
       "A:x ",
     ],
     words: "M8 48 50 bar x",
+    expected: { paragraphs: ["48 ", "M8 x 50 bar"], sides: [], ignoresLeadingSpace: true },
   },
   "an Enter is undone beside an unfinished number": {
     texts: ["50 bar"],
@@ -116,16 +135,19 @@ const SCENARIOS: Record<string, Scenario> = {
       "A:x ",
     ],
     words: "M8 480 50 bar x",
+    // No `expected`: the merge shows both values with two spaces between them, and no conflict.
   },
   "a word precedes a line that ends meanwhile": {
     texts: ["50 bar"],
     steps: ["B:|50 bar", "B:125 ", "pause", "A:|125 50 bar", "A:M", "B:\n", "A:8 "],
     words: "M8 125 50 bar",
+    expected: { paragraphs: ["M8 125 ", "50 bar"], sides: [] },
   },
   "a line precedes a colleague's number": {
     texts: ["Mo bolt 8"],
     steps: ["B:|Mo bolt 8", "B:M12500 ", "pause", "A:|M12500 Mo bolt 8", "A:Use \n"],
     words: "Use M12500 Mo bolt 8",
+    expected: { paragraphs: ["Use ", "M12500 Mo bolt 8"], sides: [] },
   },
   "a word precedes one whose author has typed elsewhere": {
     texts: ["open valve 2"],
@@ -139,6 +161,22 @@ const SCENARIOS: Record<string, Scenario> = {
       "A:Then ",
     ],
     words: "Then slowly open valve 2 now",
+    expected: { paragraphs: ["Then slowly open valve 2 now"], sides: [] },
+  },
+  "a word precedes a colleague's after the user's own keys elsewhere": {
+    texts: ["open valve 2"],
+    steps: [
+      "B:|open valve 2",
+      "B:slowly ",
+      "pause",
+      "A:slowly open valve 2|",
+      "A: now",
+      "pause",
+      "A:|slowly open valve 2 now",
+      "A:Then ",
+    ],
+    words: "Then slowly open valve 2 now",
+    expected: { paragraphs: ["Then slowly open valve 2 now"], sides: [] },
   },
   "a word precedes an undone Enter": {
     texts: ["open valve 2"],
@@ -152,6 +190,7 @@ const SCENARIOS: Record<string, Scenario> = {
       "A:Then ",
     ],
     words: "Then slowly reopen valve 2",
+    expected: { paragraphs: ["Then slowly reopen valve 2"], sides: [] },
   },
   "a word crosses a split at its start": {
     texts: ["Stop. Open."],
@@ -167,6 +206,7 @@ const SCENARIOS: Record<string, Scenario> = {
       "A:5",
     ],
     words: "Stop. Y1135 Z114. Open.",
+    expected: { paragraphs: ["Stop. ", "Z114. Y1135 Open."], sides: [] },
   },
   "two lines precede one text": {
     texts: ["Open it."],
@@ -181,16 +221,31 @@ const SCENARIOS: Record<string, Scenario> = {
       "B:olts\n",
     ],
     words: "Use 125 Nm Fit 48 bolts Open it.",
+    expected: {
+      paragraphs: ["Fit 48 bolts", "Use 125 Nm", "Open it."],
+      sides: [],
+      ignoresLeadingSpace: true,
+    },
   },
   "two lines precede one word inside a text": {
     texts: ["Stop. 50 bar"],
     steps: ["A:Stop. |50 bar", "B:Stop. |50 bar", "A:Set 125", "B:Use 48", "A:\n", "B:\n"],
     words: "Stop. Set 125 Use 48 50 bar",
+    expected: {
+      paragraphs: ["Stop. Use 48", "Set 125", "50 bar"],
+      sides: [],
+      ignoresLeadingSpace: true,
+    },
   },
   "a first key crosses an Enter": {
     texts: ["50 bar"],
     steps: ["A:|50 bar", "B:|50 bar", "A:125 Nm", "B:4", "A:\n", "B:8 bolts\n"],
     words: "125 Nm 48 bolts 50 bar",
+    expected: {
+      paragraphs: ["48 bolts", "125 Nm", "50 bar"],
+      sides: [],
+      ignoresLeadingSpace: true,
+    },
   },
   "a line and a word surround an older conflict": {
     texts: ["Open the valve and wait"],
@@ -207,6 +262,7 @@ const SCENARIOS: Record<string, Scenario> = {
       "A:\n",
     ],
     words: "Use 1250 bolts Open the A B and wait 48",
+    // No `expected`: the hidden side takes only the first word of the new line.
   },
   "both correct typing errors at the end of one text": {
     texts: ["Go."],
@@ -224,6 +280,7 @@ const SCENARIOS: Record<string, Scenario> = {
       "B:ait 30 min.",
     ],
     words: "Go. Set 125 bar. Wait 30 min.",
+    expected: { paragraphs: ["Go. Wait 30 min. Set 125 bar."], sides: [] },
   },
 };
 
@@ -245,7 +302,8 @@ async function runStep(ann: Typist, bo: Typist, step: string): Promise<void> {
 
 const splitWords = (text: string) => text.split(/\s+/).filter(Boolean);
 
-for (const [name, { texts, steps, words, oldWords = "" }] of Object.entries(SCENARIOS)) {
+for (const [name, scenario] of Object.entries(SCENARIOS)) {
+  const { texts, steps, words, oldWords = "", expected } = scenario;
   for (const isSwapped of [false, true]) {
     test(`words stay whole if ${name}${isSwapped ? ", with swapped site ids" : ""}`, async ({
       openRemoteTypists,
@@ -255,14 +313,36 @@ for (const [name, { texts, steps, words, oldWords = "" }] of Object.entries(SCEN
 
       for (const step of steps) await runStep(ann, bo, step);
 
-      const shown = splitWords(await ann.readSectionText());
-      const all = [...shown, ...splitWords((await ann.listSides()).join(" "))];
+      const text = await ann.readSectionText();
+      const sides = await ann.listSides();
+      const shown = splitWords(text);
+      const all = [...shown, ...splitWords(sides.join(" "))];
       const current = all.filter((word) => !splitWords(oldWords).includes(word));
       expect(new Set(current)).toEqual(new Set(splitWords(words)));
       expect(shown).toEqual([...new Set(shown)]);
+      if (!expected) return;
+      const comparedText = expected.ignoresLeadingSpace ? text.replace(/^ /gm, "") : text;
+      expect(comparedText.split("\n")).toEqual(expected.paragraphs);
+      expect(sides).toEqual(expected.sides);
     });
   }
 }
+
+test("a skipped undo selects a number that is the shown side", async ({ openRemoteTypists }) => {
+  const [ann, bo] = await openRemoteTypists("Set to ");
+  for (const typist of [ann, bo]) await typist.selectText("Set to |");
+  await ann.typeKeys("125");
+  await bo.typeKeys("480");
+  const [author, hiddenText] =
+    (await ann.readSectionText()) === "Set to 125" ? [ann, "Set to 480"] : [bo, "Set to 125"];
+
+  await author.undoStep();
+  await expect(author.page.getByText(SKIPPED_UNDO_NOTICE.message)).toBeVisible();
+  await author.typeText("130");
+
+  expect(await author.listSides()).toEqual(["Set to 130", hiddenText]);
+  expect(await author.readSectionText()).toBe("Set to 130");
+});
 
 test("the undo of an Enter in a deleted paragraph does not move the caret to the title", async ({
   openRemoteTypists,
