@@ -31,7 +31,8 @@ import keel.core.tree.Joins;
  * kinds of {@link Entry.CrossingContext} detect that: the <i>scope</i> of a change covers the
  * splits and joins that its author saw, and the <i>acknowledgement</i> of a part covers the scopes
  * that the splitter saw. The separation of a joined node writes an acknowledgement too, which also
- * covers the marker of the join.
+ * covers the marker of the join. A join writes a <i>difference record</i> for each attribute in
+ * which its two nodes differ. That is a scope whose key has both values, so no change matches it.
  */
 public final class AttributeScopes {
   /** The key of an acknowledgement, and the prefix of that of a scope. No node has it. */
@@ -64,13 +65,28 @@ public final class AttributeScopes {
         .toList();
   }
 
-  /** Returns whether someone who saw {@code member} in {@code host} has given that {@code name}. */
+  /** Returns the scope name of the difference record for the present values of {@code name}. */
+  public static String formatDifference(Node host, Node member, String name) {
+    return name
+        + '\0'
+        + NodeViews.getAttributes(host).get(name)
+        + '\0'
+        + NodeViews.getAttributes(member).get(name);
+  }
+
+  /**
+   * Returns whether someone who saw {@code member} in {@code host} has given that another value of
+   * {@code name} than it had at the join.
+   */
   public static boolean isChangedSinceJoin(Node host, Node member, String name) {
-    return Stream.concat(
-            listScopes(host, name).stream(),
-            ConditionRecords.NAMES.contains(name)
-                ? ConditionRecords.listChanges(host).stream()
-                : Stream.empty())
+    return !coversJoin(listScopes(member, formatDifference(host, member, name)), member)
+        && (coversJoin(listScopes(host, name), member)
+            || (ConditionRecords.NAMES.contains(name)
+                && coversJoin(ConditionRecords.listChanges(host), member)));
+  }
+
+  private static boolean coversJoin(List<Entry.CrossingContext> records, Node member) {
+    return records.stream()
         .anyMatch(
             record ->
                 member.getDeleteMarkers().stream()
@@ -80,10 +96,13 @@ public final class AttributeScopes {
   /**
    * Returns whether someone who saw {@code first} and {@code second} apart has made an attribute
    * differ, after the split or separation of {@code second}. Merging them would extend or remove
-   * it.
+   * it. Values with which {@code second} has been joined before are no change.
    */
   public static boolean hasChangeOfOnePart(NodeSource nodes, Node first, Node second) {
     for (String name : listDifferences(first, second)) {
+      if (wasJoinedWithValues(first, second, name)) {
+        continue;
+      }
       if (ConditionRecords.NAMES.contains(name)
           && second.isPart()
           && !Joins.wasJoined(nodes, second)
@@ -97,6 +116,22 @@ public final class AttributeScopes {
             return true;
           }
         }
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Returns whether a site has joined {@code second} with the present values of {@code name}, and
+   * no other site has changed them since the separation.
+   */
+  private static boolean wasJoinedWithValues(Node first, Node second, String name) {
+    for (Entry record : listScopes(second, formatDifference(first, second, name))) {
+      if (Stream.concat(listScopes(first, name).stream(), listScopes(second, name).stream())
+          .filter(scope -> !isAcknowledged(second, scope))
+          .allMatch(
+              scope -> PackedIds.getSiteIndex(scope.id()) == PackedIds.getSiteIndex(record.id()))) {
+        return true;
       }
     }
     return false;

@@ -155,6 +155,20 @@ class ConditionTest {
   }
 
   @Test
+  void splitStaysIfAnotherAuthorRepeatsTheMarkOfAnUndoneJoin() {
+    List<Peer> peers = Scenario.createPeers(TREE, 2);
+    Peer splitter = peers.getFirst();
+    Id split = splitter.splitText("a", "Flush", "t");
+    Id mark = splitter.setAttribute("t", "condition", "H-102");
+    splitter.undoEdit(splitter.joinText("t", "a"));
+    splitter.undoEdit(mark);
+    Peer.synchronize(peers);
+    peers.getLast().setAttribute("t", "condition", "H-102");
+    Peer.synchronize(peers);
+    assertThat(splitter.document.listSkippedNodes(splitter.undoEdit(split))).isNotEmpty();
+  }
+
+  @Test
   void splitStaysIfAnotherAuthorHasNamedItsPart() {
     List<Peer> peers = Scenario.createPeers(TREE, 2);
     Id split = peers.getFirst().splitText("a", "Flush", "t");

@@ -1,5 +1,6 @@
 package keel.core.edit.tree;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.Map;
 import keel.core.conflict.AttributeScopes;
@@ -12,6 +13,18 @@ import keel.core.state.Node;
 
 /** Gives a text or children that leave {@code source} the attributes that they had in it. */
 record AttributeCopier(EditContext edit, Node source) {
+  /** Writes the difference records of the join of {@code member} that has {@code markerId}. */
+  void recordDifferences(Node member, long markerId) {
+    for (String name : AttributeScopes.listDifferences(source, member)) {
+      String difference = AttributeScopes.formatDifference(source, member, name);
+      AttributeScopes.listScopes(member, difference)
+          .forEach(earlier -> edit.removeEntry(member.id, earlier.id()));
+      edit.insertEntry(
+          member.id,
+          AttributeScopes.createScope(edit.createId(), difference, LongArrayList.of(markerId)));
+    }
+  }
+
   /** Copies what was changed while {@code member} was joined. Call it before its separation. */
   void copyChangesSinceJoin(Node member) {
     for (String name : AttributeScopes.listDifferences(source, member)) {

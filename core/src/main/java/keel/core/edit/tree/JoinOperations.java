@@ -254,6 +254,7 @@ public final class JoinOperations {
     insertJoin(node, markerId, text);
     edit.texts.insertJoinContext(node, markerId);
     new Crossings(edit).markEarlierSplitsSeen(target);
+    new AttributeCopier(edit, target).recordDifferences(node, markerId);
     edit.inverses.add(new Inverse.SeparateText(node.id));
   }
 
