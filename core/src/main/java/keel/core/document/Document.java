@@ -35,7 +35,6 @@ import keel.core.state.NodeSource;
 import keel.core.state.NodeTable;
 import keel.core.state.SiteTable;
 import keel.core.tree.TreeResolver;
-import keel.core.view.AnchoredRanges;
 import keel.core.view.Header;
 import keel.core.view.StateView;
 import org.jspecify.annotations.Nullable;

@@ -16,7 +16,7 @@ import keel.core.Id;
 import keel.core.NodeState;
 import keel.core.NodeView;
 import keel.core.Operation;
-import keel.core.view.AnchoredRanges;
+import keel.core.document.AnchoredRanges;
 import keel.core.view.Annotations;
 import keel.core.view.ContentIds;
 import keel.core.view.StateView;

@@ -1,4 +1,4 @@
-package keel.core.view;
+package keel.core.document;
 
 import keel.core.ArchiveUnavailableException;
 import keel.core.Id;
@@ -11,6 +11,7 @@ import keel.core.state.OrderKeys;
 import keel.core.state.SiteTable;
 import keel.core.tree.Joins;
 import keel.core.tree.TextAnchor;
+import keel.core.view.StateView;
 import org.jspecify.annotations.Nullable;
 
 /**
