@@ -55,22 +55,28 @@ record TextReversion(NodeSource nodes, Node node, NodeVersion earlier, List<Oper
 
   /** {@code revision} names the node's text in this state, so that later typing is kept. */
   void planText(@Nullable String revision) {
-    List<Piece> pieces = listPieces();
+    List<Piece> allPieces = listPieces();
+    // A paragraph without any of the earlier text is new, although a split created it.
+    List<Piece> pieces =
+        allPieces.stream()
+            .filter(piece -> piece.host.id == node.id || !piece.text.isEmpty())
+            .toList();
     List<Operation> joins = new ArrayList<>();
     for (int index = 0; index < pieces.size(); index++) {
       Piece piece = pieces.get(index);
       boolean isPart = piece.host.state == NodeState.LIVE && piece.members.contains(piece.host.id);
+      List<Node> joined =
+          index > 0 && isPart
+              ? listJoinedParts(pieces.get(index - 1).host, piece.host, allPieces)
+              : List.of();
       if (index > 0
-          && !(isPart
-              && follows(piece.host, pieces.get(index - 1).host)
-              && ConditionRecords.getConditions(piece.host)
+          && (joined.isEmpty()
+              || !ConditionRecords.getConditions(piece.host)
                   .equals(ConditionRecords.getConditions(node)))) {
         break; // Someone has given that text another position or other hulls, with which it stays.
       }
       NodeText shown = NodeText.of(nodes, piece.host);
-      if (index > 0) {
-        joins.add(new Operation.JoinText(getId(piece.host), getId(node)));
-      }
+      joined.forEach(part -> joins.add(new Operation.JoinText(getId(part), getId(node))));
       if (!planPiece(
           piece,
           shown,
@@ -79,6 +85,34 @@ record TextReversion(NodeSource nodes, Node node, NodeVersion earlier, List<Oper
       }
     }
     operations.addAll(joins);
+  }
+
+  /**
+   * Returns the empty parts between {@code previous} and {@code next}, and then {@code next}.
+   * Returns no node if anything else is between them.
+   */
+  private List<Node> listJoinedParts(Node previous, Node next, List<Piece> pieces) {
+    List<Node> parts = new ArrayList<>();
+    Node last = previous;
+    for (Piece piece : pieces) {
+      if (follows(next, last)) {
+        parts.add(next);
+        return parts;
+      }
+      if (isEmptyPart(piece) && follows(piece.host, last)) {
+        last = piece.host;
+        parts.add(last);
+      }
+    }
+    return List.of();
+  }
+
+  private boolean isEmptyPart(Piece piece) {
+    return piece.text.isEmpty()
+        && piece.host.state == NodeState.LIVE
+        && piece.members.contains(piece.host.id)
+        && piece.host.getChildCount() == 0
+        && NodeText.of(nodes, piece.host).getCharacters().isEmpty();
   }
 
   /** Divides the earlier text among the visible nodes that show it now. The first is this node. */
@@ -111,10 +145,7 @@ record TextReversion(NodeSource nodes, Node node, NodeVersion earlier, List<Oper
       piece.members.add(member.getKey());
     }
     piece.appendRange(earlier, start, earlier.text().length());
-    // A paragraph without any of the earlier text is new, although a split created it.
-    return piecesByHost.values().stream()
-        .filter(other -> other.host.id == node.id || !other.text.isEmpty())
-        .toList();
+    return List.copyOf(piecesByHost.values());
   }
 
   /** Returns the members that now own the earlier text, in order, each with its offset in it. */

@@ -101,6 +101,19 @@ class ReversionTest {
   }
 
   @Test
+  void emptyPartsBetweenTwoPartsAreJoinedToo() {
+    restoreAfter(
+            peer -> {
+              peer.splitText("p", "Set", "x");
+              peer.splitText("x", "Set", "y");
+              peer.splitText("y", "Set", "z");
+              peer.replaceText("z", "50", "65");
+            })
+        .assertConvergesTo(TREE)
+        .assertConflicts();
+  }
+
+  @Test
   void partThatHasMovedIsNotRepeated() {
     restoreAfter(
             peer -> {
