@@ -138,6 +138,7 @@ the [docs](../README.md) describe the present product. Notes on single faults ar
 ## Tests, proofs and measurements
 
 - [The baseline](baseline.md)
+- [What the fixes of 0.5.0 cost, and what they left](costs-of-0.5.0.md)
 - [How the end-to-end benchmark measures](benchmark-method.md)
 - [Measuring sites](sites-measurement.md)
 - [A black-box history checker](checker-design.md)
@@ -152,5 +153,6 @@ the [docs](../README.md) describe the present product. Notes on single faults ar
 - [What to prove, and about what](proof-design.md)
 - [Proofs of composition and of intent](proof-intent.md)
 - [Review of the tests that 0.4.0 replaced](replaced-tests.md)
+- [Review of the tests that 0.5.0 replaced](replaced-tests-0.5.0.md)
 - [The simulator](simulator-design.md)
 - [Tests on few or busy cores](test-reliability.md)

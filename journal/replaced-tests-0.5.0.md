@@ -1,0 +1,31 @@
+# Review of the tests that 0.5.0 replaced
+
+By an independent reviewer (a model), who read the changes and ran nothing. Rows marked † are the verdicts of two other independent testers (models).
+Rows marked ‡ were rewritten by the model that then tightened and ran those tests.
+
+A wrong test must be replaced by one as strict. Most of the browser tests below changed with [bursts of typing](typing-bursts.md).
+Their replacements check more strictly that words are whole, but most at first did not check where the words are. The design accepts more conflicts
+between concurrent typists. The table says which assertions are restored.
+
+| Tests | Verdict | Reason, or what is no longer asserted |
+| --- | --- | --- |
+| `typing-in-conflict`: 14 of 15 cases, now a table of key sequences ‡ | **Weaker in 8 sequences** | Of 21 sequences, 13 assert the exact paragraphs and the exact sides or their absence, for both orders of site ids. Four more do, but ignore a space that the merge puts at the start of a paragraph. Four still compare only sets of words. One has an older conflict (next row). In "a correction crosses an Enter", the conflict appears or not between runs with one order of site ids, for an unknown reason. Two results look wrong: "48000  M8 12 50 bar" and "480  M8 x 50 bar" have two spaces, and two values at one point without a conflict. The skipped undo on a shown side, and the prepended word after the user's own keys elsewhere, are restored. |
+| `two-typists`: 12 deleted cases, now 4 sequences of that table ‡ | **Weaker** | Three assert each line's paragraph, their order and the absence of a conflict, but ignore that leading space (" Use 125 Nm"). The one with an older conflict compares only sets of words, and its sides look wrong: the hidden one is "Use Open the A and wait", with only the first word of the new line, and one run listed four sides instead of two. The lines that start 2 or 4 keys later have no counterpart. |
+| `two-typists`: 3 changed cases | **Slightly weaker** | Two ignore white space around a line, and the one with an exponent ignores the order of paragraphs. |
+| `text-conflicts`: 4 cases, now in `typing-bursts` ‡ | **Weaker** | Restored: the shown side after a restart, and two words before a sentence with a digit, without pauses. With 5 s between the keys, that case showed only "Wait. Torque to 50 Nm now" (one run; its sides were not read), where 0.4.0 showed both words. It has no test. The four no longer run in Firefox. |
+| The `two-typists.ts` fixture, and its users in `two-typists-undo` and `junctions` | **Slightly weaker** | The expected texts stay, but pages are compared after each text, not each key, and without empty paragraphs. They must now also equal the export. In three overtyping cases, a held request no longer waits for the colleague's edit to arrive. |
+| `random-typists` | Stricter, but less reproducible | It also checks the words of sides, has no expected failures, and adds corrections and two tabs of one peer. Convergence is asserted only at the end, so an old seed need not repeat its merges. |
+| `known-typing-faults`, `typing-at-split` | Stricter | Similar keys are in the table, which allows no fragment. The expected failure is gone. Their key-by-key merges are obsolete. |
+| The space at a join (`beside-typist`, `junctions`), two typing-error cases of `junctions`, the refused undo of an Enter | Obsolete | Their mechanisms were removed. A join after a colleague's finished word now expects "Stop.Wait.". |
+| `undo` with a stopped peer, `caret`, Firefox's exclusions | Stricter | The undo must show at once and survive a restart. Firefox runs the caret tests that it skipped. |
+| `imported-blocks`, `together`, `random-commands`, `random-user`, the undo of an Enter in a deleted paragraph | As strict | The same results, with adapted keys, selectors or waits. |
+| `PeopleDisputesApiTest.spareKeyCannotCancelItsSibling` | As strict | The assertions are the same. The fixture derives the idempotency key from the body, so the second request needs another body. |
+| `ReleasedDataUpgradeTest` | Stricter | It adds format 4. The data, expectations and hashes of formats 2 and 3 are unchanged, but for the version prefix. Format 4's hash records this build's result, not that of 0.4.0. It changed once before the release, for [a new conflict](bugs/live-values-both-appear.md). |
+| The intention checker | Stricter | No rule was relaxed. It has a new workload of conditions, whose isolated undo omits reverts. |
+| The simulator and `HistoryChecker` | Stricter | No rule was relaxed. Three seeds are no longer expected to fail, and a run without a final export fails. |
+| `RevocationTest` † | Stricter | |
+| `SimulationTest.fiveJoinersInTwoSitesFinishInTime` † | Same assertion | Its schedule changed. `SitesTest` covers the cause. |
+| `LogMirrorTest` † | **Slightly weaker** | A refused save after a rotation is untested. |
+| `MixedCopiesTest`, `RepetitionChecker` † | As strict | |
+| `WordImportTest` † | As strict | |
+| `HullApiTest` † | Stricter | It now expects a removed hull's section to stay omitted. |
