@@ -40,7 +40,7 @@ class ConditionUndoPropertiesTest {
     for (int step = 0; step < 2 + seed % 6; step++) {
       int index = random.nextInt(labels.size());
       String label = labels.get(index);
-      String[] words = peer.getNode(label).text().split(" ");
+      String[] words = peer.getNode(label).text().split(" ", -1);
       int command = random.nextInt(3);
       if (command == 0 && index > 0) {
         edits.add(peer.joinText(labels.remove(index), labels.get(index - 1)));
