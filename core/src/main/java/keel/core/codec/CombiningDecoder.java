@@ -22,16 +22,19 @@ public final class CombiningDecoder implements BlockDecoder {
 
   private final List<EncodedComposition> compositions;
   private final SiteTable sites;
-  private final VersionVector startVersion;
+  private final @Nullable VersionVector startVersion;
   private final DeltaBuffer[] buffers;
   private @Nullable Index index;
 
   /**
    * Creates a decoder for {@code compositions} of edits, which are in causal order. The ranges of
-   * each site must follow each other without a gap. {@code startVersion} precedes the first.
+   * each site must follow each other without a gap. {@code startVersion} precedes the first. If it
+   * is null, neither the order nor the references are checked.
    */
   public CombiningDecoder(
-      List<EncodedComposition> compositions, SiteTable sites, VersionVector startVersion) {
+      List<EncodedComposition> compositions,
+      SiteTable sites,
+      @Nullable VersionVector startVersion) {
     this.compositions = compositions;
     this.sites = sites;
     this.startVersion = startVersion;
@@ -60,8 +63,10 @@ public final class CombiningDecoder implements BlockDecoder {
 
   /** Refuses a reference to a later composition, as a merge of this one alone would. */
   private DeltaBuffer decodeComposition(int position) {
-    VersionVector version = startVersion.copy(sites);
-    compositions.subList(0, position + 1).forEach(each -> each.advanceVersion(version, sites));
+    VersionVector version = startVersion == null ? null : startVersion.copy(sites);
+    if (version != null) {
+      compositions.subList(0, position + 1).forEach(each -> each.advanceVersion(version, sites));
+    }
     EncodedComposition composition = compositions.get(position);
     CompositionDecoder decoder = new CompositionDecoder(composition, sites, version);
     DeltaBuffer buffer = new DeltaBuffer(composition.getClock());

@@ -1,6 +1,7 @@
 package keel.core.codec;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
 import java.util.List;
 import keel.core.Edit;
 import keel.core.MalformedDataException;
@@ -23,6 +24,7 @@ public final class Composer {
   private final StepComposer steps = new StepComposer();
   private final Int2ObjectOpenHashMap<CounterRange> ranges = new Int2ObjectOpenHashMap<>();
   private final LatestRequests requests = new LatestRequests();
+  private final List<EncodedComposition> compositions = new ArrayList<>();
   private int editCount;
   private long editBytes;
   private long clock;
@@ -54,10 +56,7 @@ public final class Composer {
   /** Adds the edits of {@code composition}, which is not a whole state. */
   public void addComposition(EncodedComposition composition) {
     composition.getSites().forEach(this::addSite);
-    CompositionDecoder blocks = new CompositionDecoder(composition, sites, null);
-    while (blocks.hasRemainingBlocks()) {
-      blocks.readBlock(delta -> steps.getDelta(delta.node).addAll(delta));
-    }
+    compositions.add(composition);
     composition.getRequests().forEach(requests::addRequest);
     editCount += composition.getEditCount();
     clock = Math.max(clock, composition.getClock());
@@ -80,7 +79,24 @@ public final class Composer {
   public EncodedComposition encode(int blockSize) {
     CompositionEncoder encoder = new CompositionEncoder(sites, ranges.values());
     encoder.addBlocks(steps.listNetSteps(), blockSize);
+    if (!compositions.isEmpty()) {
+      encoder = combineBlocks(encoder.finish(editCount, clock, List.of()), blockSize);
+    }
     return encoder.finish(editCount, clock, requests.listRequests());
+  }
+
+  /** Adds the steps of the compositions to {@code editSteps}. One block at a time is objects. */
+  private CompositionEncoder combineBlocks(EncodedComposition editSteps, int blockSize) {
+    List<EncodedComposition> inputs = new ArrayList<>(compositions);
+    inputs.add(editSteps);
+    CombiningDecoder decoder = new CombiningDecoder(inputs, sites, null);
+    decoder.listPreparationTasks().forEach(Runnable::run);
+    CompositionEncoder encoder = new CompositionEncoder(sites, ranges.values());
+    while (decoder.hasRemainingBlocks()) {
+      decoder.readBlock(encoder::addNode);
+      encoder.finishBlockIfFull(blockSize);
+    }
+    return encoder;
   }
 
   private int addSite(EncodedComposition.Site site) {

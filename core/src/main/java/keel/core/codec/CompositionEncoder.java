@@ -55,9 +55,15 @@ public final class CompositionEncoder extends EntryEncoder {
       NodeDelta delta = deltas.get(nodes.takeNext());
       nodes.onNodeTaken(delta);
       addNode(delta);
-      if (openBlockSize >= blockSize && nodes.canEndBlock()) {
-        finishBlock();
+      if (nodes.canEndBlock()) {
+        finishBlockIfFull(blockSize);
       }
+    }
+  }
+
+  void finishBlockIfFull(int blockSize) {
+    if (openBlockSize >= blockSize) {
+      finishBlock();
     }
   }
 

@@ -111,17 +111,6 @@ public final class NodeDelta {
     }
   }
 
-  /** Adds the steps of other edits on the same node. */
-  public void addAll(NodeDelta other) {
-    if (other.creation != null) {
-      creation = other.creation;
-    }
-    insertedEntries.addAll(other.insertedEntries);
-    removedEntries.addAll(other.removedEntries);
-    insertedText.addAll(other.insertedText);
-    removedText.addAll(other.removedText);
-  }
-
   /**
    * Cancels each insertion with its removal, joins adjacent characters, and sorts the rest by id.
    *
