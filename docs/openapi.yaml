@@ -1270,12 +1270,19 @@ paths:
       operationId: renewBurst
       summary: Start or renew a burst of typing, which defers other peers' edits of its texts
       description: >-
-        A burst ends 7 seconds after its latest request, and delays no edit for more than a minute. It adds `nodes` to its texts.
+        A burst ends 7 seconds after its start, its latest edit or the input that `idleMillis` reports, and delays no edit for more
+        than a minute. It adds `nodes` to its texts. A burst that was deleted does not start again.
       parameters:
         - { name: id, in: path, required: true, description: A unique name, schema: { type: string, maxLength: 64 } }
       requestBody:
         required: true
-        content: { application/json: { schema: { type: object, properties: { nodes: { type: array, maxItems: 16, items: { type: string } } } } } }
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                nodes: { type: array, maxItems: 16, items: { type: string } }
+                idleMillis: { type: integer, minimum: 0, description: "The time since the user's latest input. Send such renewals one at a time." }
       responses:
         "200":
           description: Success
@@ -1285,8 +1292,8 @@ paths:
                 type: object
                 required: [isGranted, isContended]
                 properties:
-                  isGranted: { type: boolean, description: False while another burst of this peer has one of the texts }
-                  isContended: { type: boolean, description: Whether another burst waits for this one }
+                  isGranted: { type: boolean, description: False while it waits for another burst of this peer }
+                  isContended: { type: boolean, description: Whether it must end after its word because of another burst }
                   waitingMillis: { type: integer, description: The age of the oldest edit that it defers }
         default: { $ref: "#/components/responses/Error" }
     delete:

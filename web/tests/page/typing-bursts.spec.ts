@@ -1,5 +1,6 @@
 /** When a user's keys reach colleagues, and theirs the user. */
 import type { Page } from "@playwright/test";
+import { holdReplies } from "../support/delays";
 import { expect, waitUntilSaved } from "../support/fixtures";
 import { advanceClock, createParagraph, createTable, expectTexts, readTexts } from "./support";
 import { test } from "./two-typists";
@@ -42,6 +43,23 @@ for (const [name, finishWord] of Object.entries({
     await expectTexts(bo.page, ["Torque to 1250"]);
   });
 }
+
+test("a pause counts from the caret movement, also if its burst starts late", async ({
+  openRemoteTypists,
+}) => {
+  const [ann, bo] = await openRemoteTypists("Go");
+  await bo.selectText("Go|");
+  await bo.typeText(" on");
+  const { held, release } = await holdReplies(ann.page, "**/bursts/*", "isGranted");
+  await ann.selectText("|Go on");
+  await held;
+  await bo.typeKeys(" now ");
+
+  await advanceClock(ann.page, 6000);
+  release();
+
+  await expectTexts(ann.page, ["Go on now "]);
+});
 
 test("a word is published after a crash of the peer", async ({ openRemoteTypists }) => {
   const [ann, bo] = await openRemoteTypists("Torque to");

@@ -54,6 +54,22 @@ class TypingBurstApiTest {
   }
 
   @Test
+  void refusedEditDoesNotFinishAWord() throws Exception {
+    typeText("a", node, "12", false);
+    String operation = "{'op':'text','node':'%s','offset':99,'insert':'50 '}".formatted(node);
+
+    var reply =
+        ann.sendRequest(
+            ann.createEditRequest(operation)
+                .header("Keel-Burst", "a")
+                .header("Keel-Word", "finished"));
+
+    assertThat(reply.status()).isBetween(400, 499);
+    exchangeOtherEdit();
+    assertThat(getText(ben, node)).isEqualTo("Torque to ");
+  }
+
+  @Test
   void otherTabOrClientDoesNotPublishAnUnfinishedWord() throws Exception {
     typeText("a", node, "12", false);
     typeText("b", otherNode, " Wait ", true);
@@ -189,7 +205,8 @@ class TypingBurstApiTest {
   }
 
   private JsonNode renewBurst(String burst, String... nodes) throws Exception {
-    String body = "{\"nodes\":" + Stream.of(nodes).map(id -> '"' + id + '"').toList() + "}";
+    String body =
+        "{\"idleMillis\":0,\"nodes\":" + Stream.of(nodes).map(id -> '"' + id + '"').toList() + "}";
     return ann.sendRequest(ann.createRequest("/bursts/" + burst).PUT(BodyPublishers.ofString(body)))
         .getJson();
   }

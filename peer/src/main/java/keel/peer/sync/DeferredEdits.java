@@ -2,16 +2,13 @@ package keel.peer.sync;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
-import java.util.stream.LongStream;
 import keel.core.Difference;
 import keel.core.Edit;
 import keel.core.EditRange;
@@ -35,10 +32,9 @@ final class DeferredEdits {
 
   /** Edits that arrived together. They end with a finished word, and a part of them may not. */
   private record Group(
-      List<Edit> edits, Map<Id, Long> originNanosByNode, List<CompletableFuture<Void>> waiters) {
-    /** Returns the time of the first edit of each of {@code ids} that has one. */
-    LongStream streamOriginNanos(Set<Id> ids) {
-      return ids.stream().map(originNanosByNode::get).filter(Objects::nonNull).mapToLong(n -> n);
+      List<Edit> edits, Set<Id> nodes, long originNanos, List<CompletableFuture<Void>> waiters) {
+    boolean changesAny(Set<Id> ids) {
+      return ids.stream().anyMatch(nodes::contains);
     }
 
     long countBytes() {
@@ -105,12 +101,14 @@ final class DeferredEdits {
     return merged;
   }
 
-  /** Returns the age of the oldest edit that changes one of {@code ids}, or -1 if there is none. */
+  /**
+   * Returns the age of the oldest edit that a hold of {@code ids} delays, or -1 if there is none.
+   */
   long findWaitingMillis(Set<Id> ids) {
     long nowNanos = scheduler.getNanoTime();
     return groups.stream()
-        .flatMapToLong(group -> group.streamOriginNanos(ids))
-        .map(originNanos -> TimeUnit.NANOSECONDS.toMillis(nowNanos - originNanos))
+        .dropWhile(group -> !group.changesAny(ids))
+        .mapToLong(group -> TimeUnit.NANOSECONDS.toMillis(nowNanos - group.originNanos))
         .max()
         .orElse(-1);
   }
@@ -140,19 +138,22 @@ final class DeferredEdits {
   }
 
   private boolean isReady(Group group) {
-    return heldIds.stream().noneMatch(group.originNanosByNode::containsKey);
+    return !group.changesAny(heldIds);
   }
 
   private Group createGroup(List<Edit> edits) {
-    Map<Id, Long> originNanosByNode = new HashMap<>();
+    Set<Id> nodes = new HashSet<>();
+    long ageMillis = 0;
     for (Edit edit : edits) {
-      long ageMillis =
+      nodes.addAll(Document.listEditedNodes(edit));
+      ageMillis =
           Math.clamp(
-              scheduler.getWallClockMillis() - edit.wallClockMillis(), 0, MAX_INITIAL_AGE_MILLIS);
-      long originNanos = scheduler.getNanoTime() - TimeUnit.MILLISECONDS.toNanos(ageMillis);
-      Document.listEditedNodes(edit).forEach(id -> originNanosByNode.putIfAbsent(id, originNanos));
+              scheduler.getWallClockMillis() - edit.wallClockMillis(),
+              ageMillis,
+              MAX_INITIAL_AGE_MILLIS);
     }
-    return new Group(List.copyOf(edits), originNanosByNode, new ArrayList<>());
+    long originNanos = scheduler.getNanoTime() - TimeUnit.MILLISECONDS.toNanos(ageMillis);
+    return new Group(List.copyOf(edits), nodes, originNanos, new ArrayList<>());
   }
 
   /** After an exception the {@code first} groups stay deferred. Invalid edits are dropped. */

@@ -74,10 +74,10 @@ public final class BurstEdits {
         .apply(submitted)
         .whenComplete(
             (receipt, error) -> {
-              List<Id> created = error == null ? receipt.created() : List.of();
-              Set<Id> ids =
-                  Set.copyOf(created.subList(0, Math.min(created.size(), MAX_NODE_COUNT)));
-              bursts.finishEdit(id, ids, isWordUnfinished);
+              if (error == null) {
+                List<Id> created = receipt.created().stream().limit(MAX_NODE_COUNT).toList();
+                bursts.finishEdit(id, Set.copyOf(created), isWordUnfinished);
+              }
             });
   }
 

@@ -12,6 +12,8 @@ import keel.peer.sync.TypingBursts;
 
 /** {@code PUT /bursts/{id}} and {@code DELETE /bursts/{id}}: the {@link TypingBursts}. */
 final class BurstResource {
+  private record Renewal(List<Id> nodes, int idleMillis) {}
+
   private final ApiContext context;
   private final TypingBursts bursts;
 
@@ -21,10 +23,12 @@ final class BurstResource {
   }
 
   void renewBurst(Exchange exchange) throws IOException {
+    Renewal renewal = parseRenewal(exchange);
     TypingBursts.Status status =
         bursts.requestNodes(
             BurstEdits.checkBurstId(exchange.getPathParameter()),
-            BurstEdits.listTextIds(context.replica().getDocument(), parseNodes(exchange)));
+            BurstEdits.listTextIds(context.replica().getDocument(), renewal.nodes),
+            renewal.idleMillis);
     exchange.sendJson(
         json -> {
           json.writeBooleanField("isGranted", status.isGranted());
@@ -40,24 +44,28 @@ final class BurstResource {
     exchange.sendJson(_ -> {});
   }
 
-  private static List<Id> parseNodes(Exchange exchange) throws IOException {
+  private static Renewal parseRenewal(Exchange exchange) throws IOException {
     try (JsonReader reader = new JsonReader(exchange.openBody())) {
       reader.nextDocument();
       reader.expectObject();
       List<Id> nodes = new ArrayList<>();
+      int idleMillis = -1;
       for (String name = reader.nextField(); name != null; name = reader.nextField()) {
-        if (!name.equals("nodes")) {
-          throw reader.createUnknownFieldError("nodes");
-        }
-        for (Id id : RequestFields.readIds(reader, BurstEdits.MAX_NODE_COUNT)) {
-          if (id == null) {
-            throw reader.createError("holds a string that is not a node id");
+        switch (name) {
+          case "idleMillis" -> idleMillis = Math.max(0, reader.readClampedInt());
+          case "nodes" -> {
+            for (Id id : RequestFields.readIds(reader, BurstEdits.MAX_NODE_COUNT)) {
+              if (id == null) {
+                throw reader.createError("holds a string that is not a node id");
+              }
+              nodes.add(id);
+            }
           }
-          nodes.add(id);
+          default -> throw reader.createUnknownFieldError("nodes, idleMillis");
         }
       }
       reader.expectEnd();
-      return nodes;
+      return new Renewal(nodes, idleMillis);
     }
   }
 }
