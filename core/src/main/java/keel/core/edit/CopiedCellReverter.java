@@ -97,7 +97,9 @@ final class CopiedCellReverter {
   }
 
   private static boolean changesContent(Inverse inverse) {
-    return !(inverse instanceof Inverse.RevertEntry || inverse instanceof Inverse.Skipped);
+    return !(inverse instanceof Inverse.RevertEntry
+        || inverse instanceof Inverse.Skipped
+        || NarrowedCells.isGuard(inverse));
   }
 
   private @Nullable Id findDeletedEntry(Node start) {

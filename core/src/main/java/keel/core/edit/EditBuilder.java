@@ -204,6 +204,7 @@ public final class EditBuilder {
     divideSpans(author, divider);
     textReverter.reportSkippedParagraphs();
     sides.closeDeferredSides();
+    new NarrowedCells(edit, workspace.view()).recordGuards();
     ConditionRecorder conditions = new ConditionRecorder(edit, workspace.tree(), baseVersion);
     conditions.recordChanges();
     OrderRecorder.recordOrder(edit, operations, conditions, this::finishTexts);
@@ -244,8 +245,7 @@ public final class EditBuilder {
               getActiveNode(insert.parent()), insert.position(), insert.content());
         }
       }
-      case Operation.Move move ->
-          moves.moveNode(getActiveNode(move.node()), getActiveNode(move.parent()), move.position());
+      case Operation.Move move -> moveNode(move);
       case Operation.Delete delete -> deletes.deleteNode(getActiveNode(delete.node()));
       case Operation.Restore restore -> {
         Node node = getActiveNode(restore.node());
@@ -311,6 +311,17 @@ public final class EditBuilder {
               .forEach(step -> applyOperation(author, step));
     }
     workspace.tree().resolve();
+  }
+
+  /** Values that leave their table are moved too, so they survive a deletion of their column. */
+  private void moveNode(Operation.Move move) {
+    Node node = getActiveNode(move.node());
+    Node parent = getActiveNode(move.parent());
+    boolean changesTable = pinner.changesTable(move);
+    moves.moveNode(node, parent, move.position());
+    if (changesTable) {
+      pinner.listFilledEntries(move.node()).forEach(id -> moves.renewPlacement(edit.getNode(id)));
+    }
   }
 
   /** Completes the texts that were changed so far, after which the builder holds no node. */

@@ -53,8 +53,16 @@ record MergedCells(EditContext edit, DocumentView view) {
    */
   List<Inverse> skipUnsafeTables(List<Inverse> inverses) {
     Set<Inverse> skipped = Collections.newSetFromMap(new IdentityHashMap<>(0));
-    for (List<Inverse> group : TableInverses.groupByTable(edit.nodes, inverses)) {
-      if (wouldDeleteChangedCopy(group)
+    inverses.stream().filter(NarrowedCells::isGuard).forEach(skipped::add);
+    for (List<Inverse> guarded : TableInverses.groupByTable(edit.nodes, inverses)) {
+      List<Inverse> group = guarded.stream().filter(step -> !skipped.contains(step)).toList();
+      if (group.isEmpty()) {
+        continue;
+      }
+      if (guarded.stream()
+              .filter(NarrowedCells::isGuard)
+              .anyMatch(new NarrowedCells(edit, view)::hasChangedContent)
+          || wouldDeleteChangedCopy(group)
           || wouldSeparateColumns(group)
           || wouldRestoreCopyBesideSource(group)
           || wouldRestoreSourceBesideCopy(group)) {

@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import keel.core.conflict.RowCopies;
 import keel.core.state.Entry;
 import keel.core.state.Inverse;
@@ -56,6 +57,10 @@ final class TableInverses {
           addTable(row.placement);
         }
       }
+      case Inverse.RevertValues _ when NarrowedCells.isGuard(inverse) ->
+          Optional.ofNullable(nodes.getParent(nodes.getNode(inverse.node())))
+              .filter(this::isRow)
+              .ifPresent(row -> addTable(row.placement));
       default -> {}
     }
   }

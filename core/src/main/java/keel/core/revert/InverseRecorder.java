@@ -36,6 +36,7 @@ import keel.core.state.PackedIds;
 import keel.core.state.StepSink;
 import keel.core.state.Text;
 import keel.core.table.ColumnPins;
+import keel.core.table.SpanWitnesses;
 import keel.core.text.Confirmations;
 import keel.core.text.MarkResizes;
 import keel.core.text.Markups;
@@ -228,6 +229,12 @@ final class InverseRecorder implements StepSink {
 
   private void recordEntry(Node node, Entry entry, boolean isInsert, Runnable step) {
     switch (entry) {
+      case Entry.Value guard when SpanWitnesses.isGuard(guard) -> {
+        step.run();
+        if (isInsert) {
+          addInverse(new Inverse.RevertValues(node.id, List.of(), List.of(guard)));
+        }
+      }
       case Entry.Value value
           when !(value.isInitial() && isInsert && createdIds.contains(node.id)) ->
           recordValue(node, value, step);

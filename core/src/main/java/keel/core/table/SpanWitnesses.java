@@ -6,6 +6,7 @@ import keel.core.Id;
 import keel.core.NodeView;
 import keel.core.Operation;
 import keel.core.state.Entry;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The attributes that make a change of a span count as an edit of its entry. If someone deletes
@@ -24,7 +25,35 @@ public final class SpanWitnesses {
   /** On an entry: a resize or a redo has given its value to further slots. */
   private static final String EXTENDED = TableAttributes.PREFIX + "extended";
 
+  /** On an entry, only within one edit: the hash of the content with which it has lost slots. */
+  public static final String GUARD = TableAttributes.PREFIX + "narrowed";
+
   private SpanWitnesses() {}
+
+  public static boolean isGuard(Entry.Value value) {
+    return value.name().equals(GUARD);
+  }
+
+  /**
+   * Returns whether {@code entry} has lost rows or columns by the change of its attribute {@code
+   * name}, which had the value {@code former}.
+   */
+  public static boolean hasLostSlots(NodeView entry, String name, @Nullable String former) {
+    String value = entry.attributes().get(name);
+    if (name.startsWith(SpanIds.COLUMNS)) {
+      String last = name.substring(SpanIds.COLUMNS.length());
+      String first = TableAttributes.getColumnId(entry, TableAttributes.COLUMN);
+      return first != null
+          && TableAttributes.isColumnId(last)
+          && !new TableSource.SourceEntry(entry, first, last, 0, true, false, null)
+              .listColumns()
+              .containsAll(SpanIds.parseIds(former));
+    }
+    return (name.startsWith(COVERS) && value == null)
+        || (name.startsWith(SpanIds.EXCLUDED) && value != null)
+        || (name.equals(TableAttributes.MORE_ROWS)
+            && TableAttributes.parseNumber(value) < TableAttributes.parseNumber(former));
+  }
 
   /** Returns the change that records that more slots have the value of {@code entry} now. */
   public static Operation markExtended(Id entry) {

@@ -263,7 +263,8 @@ public final class TableSource {
         continue;
       }
       entries.add(
-          new SourceEntry(node, column, lastColumn, moreRows, isPinned, isEmpty(node), null));
+          new SourceEntry(
+              node, column, lastColumn, moreRows, isPinned, isEmpty(document, node), null));
     }
     originalColumnCount = Math.max(originalColumnCount, lastNumber);
     if (!hiddenNodes.contains(row.id())) {
@@ -271,7 +272,7 @@ public final class TableSource {
     }
   }
 
-  private boolean isEmpty(NodeView entry) {
+  public static boolean isEmpty(TableNodes document, NodeView entry) {
     return entry.text().isEmpty()
         && entry.label().isEmpty()
         && document.getChildren(entry.id()).isEmpty()

@@ -50,6 +50,30 @@ final class TableRules {
     Workload.checkEqual("doubled value", values.stream().distinct().toList(), values);
   }
 
+  /** The undo of a resize or deletion extends no value that was typed after the undone action. */
+  static void checkNoLaterValueSpreads(Action undo) {
+    if (undo.getOriginal().kind() != Kind.SPAN && undo.getOriginal().kind() != Kind.DELETE) {
+      return;
+    }
+    Map<String, Set<Slot>> before = new HashMap<>();
+    addSlots(undo.before().grid, before);
+    Map<String, Set<Slot>> returned = new HashMap<>();
+    addSlots(undo.undone().before().grid, returned);
+    Set<Slot> returnedSlots = new HashSet<>();
+    returned.values().forEach(returnedSlots::addAll);
+    Map<String, Set<Slot>> after = new HashMap<>();
+    addSlots(undo.after().grid, after);
+    before.forEach(
+        (value, formerSlots) -> {
+          Set<Slot> added = new HashSet<>(after.getOrDefault(value, Set.of()));
+          added.removeAll(formerSlots);
+          added.retainAll(returnedSlots);
+          if (!added.isEmpty() && !undo.undone().after().words.contains(value)) {
+            throw new Violation("undo spreads a later value", value);
+          }
+        });
+  }
+
   /** Each value covers a slot in which an author saw it after a command of their own. */
   private void checkSlots() {
     Map<String, Set<Slot>> authored = new HashMap<>();

@@ -175,6 +175,11 @@ class TableWorkload extends Workload {
     new TableRules(history, view).checkAll();
   }
 
+  @Override
+  void checkUndo(Action undo) {
+    TableRules.checkNoLaterValueSpreads(undo);
+  }
+
   void checkDuplicates(Stream<Grid.Cell> cells) {
     TableRules.checkNoDuplicates(cells);
   }

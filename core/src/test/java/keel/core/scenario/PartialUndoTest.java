@@ -180,7 +180,6 @@ class PartialUndoTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void undoOfAnUnmergeSpreadsNoLaterValue() {
     List<Peer> peers = List.of(new Peer(Map.of(), 1), new Peer(Map.of(), 2));
     Peer author = peers.getFirst();

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.BiFunction;
 import keel.core.Id;
 import keel.core.NodeContent;
 import keel.core.NodeView;
@@ -250,6 +251,48 @@ class RowMoveTest {
     assertThat(renderGrid(peer)).isEqualTo(corrected);
     peer.apply(new Operation.Undo(correction), new Operation.Undo(move));
     assertThat(renderGrid(peer)).isEqualTo(initial);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false", "1, false", "2, false", "1, true"})
+  void rowTakesTheValueOfADeletedColumnToAnotherTable(int columnIndex, boolean movesGroup) {
+    NodeContent table =
+        TableTest.createNode(
+            "tgroup",
+            Map.of(),
+            TableTest.createNode("tbody", Map.of(), TableTest.createRow("M10", "50", "60")));
+    BiFunction<Peer, Integer, Id> getTable =
+        (peer, index) -> peer.document.getChildren(peer.document.getRootId()).get(index);
+    new Scenario(
+            peer ->
+                TableTest.insertRoot(peer, TableTest.createNode("part", Map.of(), table, table)))
+        .editOffline(
+            peer -> {
+              Id group = peer.document.getChildren(getTable.apply(peer, 0)).getFirst();
+              Id target = getTable.apply(peer, 1);
+              peer.apply(
+                  movesGroup
+                      ? new Operation.Move(group, target, Position.LAST)
+                      : new Operation.Move(
+                          peer.document.getChildren(group).getFirst(),
+                          peer.document.getChildren(target).getFirst(),
+                          Position.LAST));
+            })
+        .editOffline(
+            peer ->
+                peer.commitEdit(
+                    new TablePlanner(peer.document, getTable.apply(peer, 0), peer.random)
+                        .planDeleteColumn(columnIndex)
+                        .listOperations()))
+        .assertConflicts("moved_while_deleted:_")
+        .forEachOutcome(
+            peers -> {
+              Peer peer = peers.getFirst();
+              assertThat(Grid.read(peer.document, getTable.apply(peer, 1)).rows().getLast().cells())
+                  .flatExtracting(Grid.Cell::entries)
+                  .extracting(NodeView::text)
+                  .containsExactly("M10", "50", "60");
+            });
   }
 
   @Test

@@ -104,6 +104,11 @@ public final class MoveOperations {
     return visible;
   }
 
+  /** Moves {@code node} to its present position, which overrides a concurrent deletion. */
+  public void renewPlacement(Node node) {
+    edit.runWithoutInverses(() -> returnNode(node, node.placement));
+  }
+
   /** Gives the listed {@code node} a new key between its neighbours. */
   void renewKey(Node node) {
     Node parent = nodes.getOwner(node.placement);

@@ -10,12 +10,14 @@ import keel.core.DocumentView;
 import keel.core.Id;
 import keel.core.InvalidOperationException;
 import keel.core.NodeContent;
+import keel.core.NodeState;
 import keel.core.NodeView;
 import keel.core.Operation;
 import keel.core.Position;
 import keel.core.table.SpanIds;
 import keel.core.table.SpanRows;
 import keel.core.table.TableAttributes;
+import keel.core.table.TableNodes;
 import keel.core.table.TableSource;
 import keel.core.view.CachingView;
 
@@ -59,18 +61,43 @@ public final class EntryPinner {
     return List.copyOf(pins);
   }
 
-  /** Entries name or count the original columns of their table, which a column command reorders. */
-  private void checkColumnsStay(NodeView node, Id newParent) {
+  /** Returns whether {@code move}, which is yet to be applied, takes rows to another table. */
+  public boolean changesTable(Operation.Move move) {
+    return !listBothTables(document.getNode(move.node()), move.parent()).isEmpty();
+  }
+
+  /** Returns the entries with content in the row or row group {@code id}. */
+  public List<Id> listFilledEntries(Id id) {
+    List<Id> entries = new ArrayList<>();
+    for (Id childId : document.getChildren(id)) {
+      NodeView child = document.getNode(childId);
+      if (child.type().equals("row")) {
+        entries.addAll(listFilledEntries(childId));
+      } else if (TableSource.isEntry(child.type())
+          && child.state() == NodeState.LIVE
+          && !TableSource.isEmpty(new TableNodes.OfDocument(document), child)) {
+        entries.add(childId);
+      }
+    }
+    return entries;
+  }
+
+  /** Returns no table unless {@code node} is a row or row group that leaves its own. */
+  private List<NodeView> listBothTables(NodeView node, Id newParent) {
     Id parent = node.parent();
     if (parent == null
         || parent.equals(newParent)
         || !(node.type().equals("row") || TableSource.GROUP_TYPES.contains(node.type()))) {
-      return;
+      return List.of();
     }
     NodeView source = findTable(parent);
     NodeView target = findTable(newParent);
-    for (NodeView table :
-        source.id().equals(target.id()) ? List.<NodeView>of() : List.of(source, target)) {
+    return source.id().equals(target.id()) ? List.of() : List.of(source, target);
+  }
+
+  /** Entries name or count the original columns of their table, which a column command reorders. */
+  private void checkColumnsStay(NodeView node, Id newParent) {
+    for (NodeView table : listBothTables(node, newParent)) {
       if (table.attributes().keySet().stream().anyMatch(TableAttributes::isColumnChange)) {
         throw new InvalidOperationException(
             InvalidOperationException.Code.BAD_REQUEST,

@@ -1,0 +1,106 @@
+package keel.core.scenario;
+
+import static keel.core.scenario.TableTest.applyPlan;
+import static keel.core.scenario.TableTest.getRow;
+import static keel.core.scenario.TableTest.renderGrid;
+import static keel.core.scenario.TableTest.typeInCell;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import keel.core.Id;
+import keel.core.Operation;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** An undo gives no row or column a value that a merged cell got after they had left it. */
+class NarrowedCellTest {
+  /** Each takes slots from the cell at rowIndex=1, columnIndex=1, and returns its last edit. */
+  @SuppressWarnings("ImmutableEnumChecker") // The functions have no state.
+  enum Narrowing {
+    UNMERGE(peer -> setSpans(peer, 1, 1)),
+    FEWER_ROWS(peer -> setSpans(peer, 2, 1)),
+    FEWER_COLUMNS(
+        peer -> {
+          widenCell(peer);
+          return setSpans(peer, 3, 1);
+        }),
+    UNDONE_ROW_MERGE(
+        peer -> {
+          setSpans(peer, 1, 1);
+          return peer.undoEdit(setSpans(peer, 2, 1));
+        }),
+    UNDONE_COLUMN_MERGE(peer -> peer.undoEdit(widenCell(peer))),
+    ROW_DELETION(peer -> applyPlan(peer, planner -> planner.planDeleteRow(2))),
+    PLAIN_ROW_DELETION(peer -> peer.apply(new Operation.Delete(getRow(peer, 3)))),
+    COLUMN_DELETION(
+        peer -> {
+          widenCell(peer);
+          return applyPlan(peer, planner -> planner.planDeleteColumn(2));
+        });
+
+    final Function<Peer, Id> command;
+
+    Narrowing(Function<Peer, Id> command) {
+      this.command = command;
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void undoIsSkippedUntilTheLaterValueIsUndone(Narrowing narrowing) {
+    for (boolean isRevert : List.of(false, true)) {
+      List<Peer> peers = List.of(MergedCellTest.createPeer(), new Peer(Map.of(), 7));
+      Peer author = peers.getFirst();
+      Peer colleague = peers.getLast();
+      Id edit = narrowing.command.apply(author);
+      String narrowed = renderGrid(author);
+      Peer.synchronize(peers);
+      typeInCell(colleague, 1, 1, "35");
+      Id change = colleague.log.getLast().getId();
+      Peer.synchronize(peers);
+      String changed = renderGrid(author);
+
+      Id undo = isRevert ? author.revertEdits(edit) : author.undoEdit(edit);
+
+      assertThat(renderGrid(author)).isEqualTo(changed);
+      assertThat(author.document.listSkippedNodes(undo)).isNotEmpty();
+
+      if (isRevert) {
+        undo = author.revertEdits(edit, change);
+      } else {
+        colleague.undoEdit(change);
+        Peer.synchronize(peers);
+        undo = author.undoEdit(edit);
+      }
+      assertThat(author.document.listSkippedNodes(undo)).isEmpty();
+      assertThat(renderGrid(author)).isNotEqualTo(narrowed).doesNotContain("35");
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void redoAppliesAfterAChangeOfTheWholeCell(Narrowing narrowing) {
+    Peer peer = MergedCellTest.createPeer();
+    Id edit = narrowing.command.apply(peer);
+    String narrowed = renderGrid(peer);
+    Id undo = peer.undoEdit(edit);
+    typeInCell(peer, 1, 1, "35");
+    String changed = renderGrid(peer);
+
+    Id redo = peer.undoEdit(undo);
+    assertThat(renderGrid(peer)).isEqualTo(narrowed.replace("50", "35"));
+    peer.undoEdit(redo);
+    assertThat(renderGrid(peer)).isEqualTo(changed);
+  }
+
+  private static Id widenCell(Peer peer) {
+    applyPlan(peer, planner -> planner.planInsertColumn(2));
+    return setSpans(peer, 3, 2);
+  }
+
+  private static Id setSpans(Peer peer, int rowSpan, int columnSpan) {
+    return applyPlan(peer, planner -> planner.planSetSpans(1, 1, rowSpan, columnSpan));
+  }
+}
