@@ -4,8 +4,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Objects;
 import keel.peer.link.NettyTransport;
 import keel.peer.sync.Synchronizer;
+import keel.replication.holding.DirectoryLocation;
 import keel.storage.StorageException;
 import keel.storage.directory.DataDirectory;
 
@@ -19,20 +22,35 @@ public final class DeviceRenewal {
       try {
         Synchronizer.renewDeviceId(
             new DataDirectory(dataDirectory),
-            hostAndPath -> isOtherDirectory(hostAndPath, dataDirectory));
+            location -> isOtherDirectory(location, dataDirectory));
       } catch (StorageException e) {
         throw new IOException(e.getMessage(), e);
       }
     }
   }
 
-  /** A path of this host that no longer exists is the former name of {@code dataDirectory}. */
-  private static boolean isOtherDirectory(String hostAndPath, Path dataDirectory) {
+  /** Returns what a rename of {@code directory} keeps, and a copy does not. */
+  static String readDirectoryIdentity(Path directory) throws IOException {
+    BasicFileAttributes attributes = Files.readAttributes(directory, BasicFileAttributes.class);
+    // fileKey is null on Windows. Elsewhere creationTime can be the time of the last change.
+    return Objects.requireNonNullElse(attributes.fileKey(), attributes.creationTime()).toString();
+  }
+
+  /**
+   * A path of this host that no longer exists is the former name of {@code dataDirectory}, unless
+   * the stored identity differs. Release 0.4.0 has stored none.
+   */
+  private static boolean isOtherDirectory(DirectoryLocation stored, Path dataDirectory) {
+    String hostAndPath = stored.hostAndPath();
     String hostPrefix = PeerNetwork.readHostPrefix();
     if (!hostAndPath.startsWith(hostPrefix)) {
       return true;
     }
     try {
+      if (!stored.directoryIdentity().isEmpty()
+          && !stored.directoryIdentity().equals(readDirectoryIdentity(dataDirectory))) {
+        return true;
+      }
       Path previous = Path.of(hostAndPath.substring(hostPrefix.length()));
       return !Files.notExists(previous) && !Files.isSameFile(previous, dataDirectory);
     } catch (IOException | InvalidPathException e) {

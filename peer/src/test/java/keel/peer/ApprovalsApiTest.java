@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import keel.core.Blob;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -304,6 +305,26 @@ class ApprovalsApiTest extends ApprovalFixture {
         assertThat(getReview(each, chapter).at("/decisions/0/isInEffect").asBoolean(true))
             .isFalse();
       }
+    }
+  }
+
+  /** Both requests unlock a key on a worker, so they overlap; either may be saved first. */
+  @Test
+  void approvalThatOverlapsADemotionOnItsPeerIsRefusedOrInEffect() throws Exception {
+    String publisher = enrolPerson(peer, addPerson("Cora", "publisher"));
+    String grants = "/people/" + approverCode.get("person").asText() + "/grants";
+    for (int round = 0; round < 4; round++) {
+      setTorque(60 + round);
+      FutureTask<PeerFixture.Reply> demotion =
+          new FutureTask<>(
+              () -> postAs(peer, publisher, grants, "{'roles':['reader']," + SIGNED + "}"));
+      Thread.startVirtualThread(demotion);
+      int status = postDecision(peer, approver, section, "approved").status();
+      demotion.get().getJson();
+
+      assertThat(status).isIn(200, 403);
+      assertThat(getStatus(section).equals("approved")).isEqualTo(status == 200);
+      changeApprover("'roles':['approver']");
     }
   }
 

@@ -13,6 +13,8 @@ import keel.core.NodeContent;
 import keel.formats.StagedImport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A retry with the same idempotency key gets the first reply, whatever has changed since. */
 class RepeatedRequestTest {
@@ -103,6 +105,17 @@ class RepeatedRequestTest {
     started.close();
 
     assertThat(repeatInsertWithNewDeviceKey(copy)).isNotEqualTo(reply);
+  }
+
+  /** On another host with the same name, the path of the original is absent or is the copy's. */
+  @ParameterizedTest
+  @ValueSource(strings = {"elsewhere", "original"})
+  void copyThatHasNeverRunForgetsTheKeysOfItsOriginal(String name) throws Exception {
+    JsonNode reply = saveInsertAndStop(directory.resolve("original"));
+    Path hidden = Files.move(directory.resolve("original"), directory.resolve("other-host"));
+    copyFiles(hidden, directory.resolve(name));
+
+    assertThat(repeatInsertWithNewDeviceKey(directory.resolve(name))).isNotEqualTo(reply);
   }
 
   @Test

@@ -72,6 +72,18 @@ public record Decision(String id, Id annotationId, Leaf leaf, Statement statemen
     return people.withStatements(statements);
   }
 
+  /** Returns whether {@code later} has a decision that {@code earlier} lacks. It decodes none. */
+  public static boolean hasNewDecision(StateView earlier, StateView later) {
+    Annotations annotations = new Annotations(later);
+    String prefix = Fields.joinFields(KIND);
+    return earlier.getVersion().getDigest() != later.getVersion().getDigest()
+        && annotations.listAnnotatedNodes().stream()
+            .flatMap(node -> annotations.listAnnotations(node).stream())
+            .anyMatch(
+                each ->
+                    !earlier.getVersion().contains(each.id()) && each.content().startsWith(prefix));
+  }
+
   /** Reports the well-formed decisions of all fetched nodes. It verifies no signature. */
   public static void forEachDecision(StateView state, Consumer<Decision> consumer) {
     Annotations annotations = new Annotations(state);

@@ -19,7 +19,7 @@ import keel.replication.wire.StateEnvelope;
  */
 record CopyIdentity(long deviceKey, DirectoryLocation location, List<Long> copyIds) {
   /** "KEELCOPY" in ASCII, little-endian. */
-  private static final StateEnvelope ENVELOPE = new StateEnvelope(0x59504f434c45454bL, 1);
+  private static final StateEnvelope ENVELOPE = new StateEnvelope(0x59504f434c45454bL, 2);
 
   static CopyIdentity create(long deviceKey, DirectoryLocation location, List<Long> ancestorIds) {
     // The id is not random, so that a failed write or a lost file adds no copy.
@@ -47,11 +47,10 @@ record CopyIdentity(long deviceKey, DirectoryLocation location, List<Long> copyI
   /**
    * Returns whether {@code state} is of a copy that has run, or was stored by another directory.
    */
-  static boolean isCopy(byte[] state, Predicate<String> isOtherDirectory) {
+  static boolean isCopy(byte[] state, Predicate<DirectoryLocation> isOtherDirectory) {
     try {
       CopyIdentity stored = decode(state);
-      return !stored.listAncestorIds().isEmpty()
-          || isOtherDirectory.test(stored.location.hostAndPath());
+      return !stored.listAncestorIds().isEmpty() || isOtherDirectory.test(stored.location);
     } catch (MalformedDataException e) {
       return false;
     }
@@ -71,14 +70,20 @@ record CopyIdentity(long deviceKey, DirectoryLocation location, List<Long> copyI
           writer.writeLong(deviceKey);
           writer.writeString(location.hostAndPath());
           writer.writeString(location.fileIdentity());
+          writer.writeString(location.directoryIdentity());
           copyIds.forEach(writer::writeLong);
         });
   }
 
   private static CopyIdentity decode(byte[] state) {
-    ByteReader reader = ENVELOPE.decodeState(state).reader();
+    StateEnvelope.Content content = ENVELOPE.decodeState(state);
+    ByteReader reader = content.reader();
     long deviceKey = reader.readLong();
-    DirectoryLocation location = new DirectoryLocation(reader.readString(), reader.readString());
+    DirectoryLocation location =
+        new DirectoryLocation(
+            reader.readString(),
+            reader.readString(),
+            content.version() > 1 ? reader.readString() : "");
     List<Long> copyIds = new ArrayList<>();
     do {
       copyIds.add(reader.readLong());

@@ -184,9 +184,10 @@ public final class Holdings {
   /**
    * Returns whether {@code identityState}, of {@link #start}, belongs to a copy of a directory.
    *
-   * @param isOtherDirectory tests the {@code hostAndPath} of the latest start
+   * @param isOtherDirectory tests the location of the latest start
    */
-  public static boolean isCopiedState(byte[] identityState, Predicate<String> isOtherDirectory) {
+  public static boolean isCopiedState(
+      byte[] identityState, Predicate<DirectoryLocation> isOtherDirectory) {
     return CopyIdentity.isCopy(identityState, isOtherDirectory);
   }
 

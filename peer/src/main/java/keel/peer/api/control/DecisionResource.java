@@ -54,7 +54,6 @@ record DecisionResource(ApiContext context, KeyedEdits edits, KeyFiles keyFiles)
     String hash = verdict == Decision.Verdict.WITHDRAWN ? "" : request.getValue("hash");
 
     Authorizer.Principal approver = context.authorizer().requireRole(exchange, Role.APPROVER);
-    String author = context.authorizer().authorizeEdit(exchange, Role.APPROVER, "");
     People people = context.authorizer().getPeople();
     History history = context.pastStates().captureHistory();
     history.present().requireMemoryArea();
@@ -82,7 +81,12 @@ record DecisionResource(ApiContext context, KeyedEdits edits, KeyFiles keyFiles)
                     : "the section has no approval");
           }
           exchange.runStepOn(
-              exchange.getEventLoop(), _ -> edits.submitEdits(exchange, author, planned));
+              exchange.getEventLoop(),
+              _ ->
+                  edits.submitEdits(
+                      exchange,
+                      () -> context.authorizer().authorizeEdit(exchange, Role.APPROVER, ""),
+                      planned));
         });
   }
 

@@ -3,6 +3,7 @@ package keel.peer.api.edit;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import keel.core.Operation;
 import keel.peer.api.context.EditRouter;
 import keel.peer.http.Exchange;
@@ -31,18 +32,22 @@ public record KeyedEdits(Replica replica) {
 
   /**
    * Saves {@code edits} one after another, so other saves run between them. The last has the key.
+   *
+   * @param authorizer returns the author of each edit, or throws if they have lost their role
    */
-  public void submitEdits(Exchange exchange, String author, List<List<Operation>> edits) {
+  public void submitEdits(
+      Exchange exchange, Supplier<String> authorizer, List<List<Operation>> edits) {
     String key = EditRouter.getIdempotencyKey(exchange);
     CompletableFuture<?> previous = CompletableFuture.completedFuture(null);
     for (List<Operation> operations : edits.subList(0, edits.size() - 1)) {
       previous =
           previous.thenComposeAsync(
-              _ -> replica.submitEdit(author, operations, null), exchange.getEventLoop());
+              _ -> replica.submitEdit(authorizer.get(), operations, null), exchange.getEventLoop());
     }
     exchange.sendJsonWhenDone(
         previous.thenComposeAsync(
-            _ -> replica.submitEdit(author, edits.getLast(), key), exchange.getEventLoop()),
+            _ -> replica.submitEdit(authorizer.get(), edits.getLast(), key),
+            exchange.getEventLoop()),
         KeyedEdits::encodeReceipt);
   }
 }

@@ -138,7 +138,7 @@ record GrantResource(
           exchange.runStepOn(
               exchange.getEventLoop(),
               _ -> {
-                if (authorizer.getPeople().equals(people)) {
+                if (hasNoNewStatement(context, people, snapshot)) {
                   exchange.sendJsonWhenDone(
                       recordStatements(
                           context, issuer.listStatements(), EditRouter.getIdempotencyKey(exchange)),
@@ -148,6 +148,12 @@ record GrantResource(
                 }
               });
         });
+  }
+
+  /** A demotion or cancellation retains only the grants and decisions that its signer has read. */
+  static boolean hasNoNewStatement(ApiContext context, People people, DocumentSnapshot snapshot) {
+    return context.authorizer().getPeople().equals(people)
+        && !Decision.hasNewDecision(snapshot, context.replica().getDocument().createSnapshot());
   }
 
   /** A code or key is never stored, so only an identical request soon after the first gets it. */

@@ -73,7 +73,7 @@ record SignInResource(ApiContext context, KeyFiles keyFiles) {
           exchange.runStepOn(
               exchange.getEventLoop(),
               _ -> {
-                if (context.authorizer().getPeople().equals(people)) {
+                if (GrantResource.hasNoNewStatement(context, people, snapshot)) {
                   exchange.sendJsonWhenDone(
                       GrantResource.recordStatements(context, enrolment.statements(), null)
                           .thenRunAsync(
