@@ -575,6 +575,7 @@ paths:
       summary: Count the open conflicts, within a budget of CPU time
       description: >-
         It is meant for polling. It uses at most 5% of a core, and does not count during a catch-up.
+        After a second of counting it replies with the previous count.
       parameters:
         - { name: exact, in: query, description: Ignores the budget, schema: { type: boolean } }
       responses:

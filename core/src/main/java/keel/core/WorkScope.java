@@ -41,6 +41,11 @@ public final class WorkScope {
     return callWithMergeLimit(Long.MAX_VALUE, task);
   }
 
+  /** As {@link #callUnlimited}, for a task without a result. */
+  public static void runUnlimited(Runnable task) {
+    ScopedValue.where(CURRENT, new WorkScope(() -> false, Long.MAX_VALUE)).run(task);
+  }
+
   /** Ends the merge limit of the present scope, whose task can no longer be repeated. */
   public static void removeMergeLimit() {
     if (CURRENT.isBound()) {

@@ -23,16 +23,15 @@ final class AncestorIndex {
   }
 
   /** Follows the moves and splits among {@code changes}, in the notation of {@link ChangeLog}. */
-  void applyChanges(NodeSource nodes, LongSet changes) {
+  void applyChanges(NodeSource nodes, long[] changes) {
     LongSet candidates = new LongOpenHashSet();
-    changes.forEach(
-        change -> {
-          if (parents.containsKey(change)) {
-            candidates.add(change);
-          }
-          // A split gives children another parent without changing them.
-          candidates.addAll(children.getValues(change < 0 ? ~change : change));
-        });
+    for (long change : changes) {
+      if (parents.containsKey(change)) {
+        candidates.add(change);
+      }
+      // A split gives children another parent without changing them.
+      candidates.addAll(children.getValues(change < 0 ? ~change : change));
+    }
     LongArrayList formerParents = new LongArrayList();
     for (long id : candidates.toLongArray()) {
       long former = parents.get(id);

@@ -14,7 +14,7 @@ final class ChangeLog {
   private static final int MIN_CAPACITY = 1 << 15;
 
   /** With more changes than this, a search of the whole manual is no slower. */
-  private static final int MAX_CAPACITY = 1 << 19;
+  static final int MAX_CAPACITY = 1 << 20;
 
   private final LongArrayList changes = new LongArrayList();
   private long startPosition;
@@ -27,6 +27,10 @@ final class ChangeLog {
 
   synchronized boolean hasReader() {
     return capacity == MAX_CAPACITY;
+  }
+
+  synchronized boolean hasChangesFrom(long position) {
+    return position >= startPosition;
   }
 
   /** Keeps the changes from {@code position} on for a reader, until the log is full. */

@@ -3,6 +3,8 @@ package keel.core.view;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Arrays;
+import java.util.function.LongConsumer;
 import keel.core.conflict.ConditionConflicts;
 import keel.core.conflict.ConditionRecords;
 import keel.core.state.KeyRange;
@@ -26,9 +28,9 @@ final class ConditionCandidates {
     nodes = new ReadRecorder(source);
   }
 
-  /** {@code changes} are as in a {@link ChangeLog}. */
-  void addCandidates(LongSet changes, LongSet candidates) {
-    for (long id : changes.longStream().filter(change -> change >= 0).sorted().toArray()) {
+  /** {@code changes} are as in a {@link ChangeLog}, and ascend. */
+  void forEachCandidate(long[] changes, LongConsumer candidates) {
+    for (long id : Arrays.stream(changes).filter(change -> change >= 0).toArray()) {
       nodes = nodes.createSuccessor();
       Node node = nodes.findFetchedNode(id);
       if (node != null && node.isUndonePart()) {
@@ -55,13 +57,13 @@ final class ConditionCandidates {
             .anyMatch(ancestor -> !ConditionRecords.listChanges(ancestor).isEmpty());
   }
 
-  private void addDescendants(Node root, LongSet candidates) {
+  private void addDescendants(Node root, LongConsumer candidates) {
     for (LongArrayList stack = LongArrayList.of(root.id); !stack.isEmpty(); ) {
       nodes = nodes.createSuccessor();
       Node node = nodes.findVisibleNode(stack.popLong());
       if (node != null && visitedIds.add(node.id)) {
         if (ConditionConflicts.hasUnseenChange(nodes, Joins.listMembers(nodes, node))) {
-          candidates.add(node.id);
+          candidates.accept(node.id);
         }
         ChildLists.pushChildren(node, stack);
       }

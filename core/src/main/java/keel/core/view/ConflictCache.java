@@ -1,9 +1,12 @@
 package keel.core.view;
 
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BiFunction;
 import java.util.function.Function;
+import keel.core.ReadCancelledException;
 import keel.core.WorkScope;
 import keel.core.state.Node;
 import keel.core.state.NodeTable;
@@ -14,13 +17,23 @@ import org.jspecify.annotations.Nullable;
  * without waiting for a query; queries run on any thread, one at a time.
  */
 public final class ConflictCache {
+  private static final long NO_POSITION = Long.MAX_VALUE;
+
   /** Null until the first snapshot. */
   private volatile @Nullable ChangeLog log;
+
+  private volatile @Nullable ConflictBaseline baseline;
+
+  /** Guards the index, and the writes of the fields that describe it. */
+  private final ReentrantLock lock = new ReentrantLock();
 
   private @Nullable ConflictIndex index;
 
   /** The position in the log that the index reflects. */
-  private long indexPosition;
+  private volatile long indexPosition = NO_POSITION;
+
+  private volatile int pendingSearchCount;
+  private volatile int unstoredSearchCount;
 
   /** Returns the position of the document's present state. Call it on the document's thread. */
   long markPosition() {
@@ -79,28 +92,125 @@ public final class ConflictCache {
   }
 
   /**
-   * Runs {@code query} on the index of {@code view}, whose state was marked as {@code position}.
+   * Says that the document's present state is that of a checkpoint, and returns the baseline that
+   * follows the later ones. Call it on the document's thread, before any query.
    */
-  synchronized <T> T runQuery(StateView view, long position, Function<ConflictIndex, T> query) {
-    WorkScope.checkCancellation();
-    // A cancelled update would discard the index, which the next query needs.
-    return query.apply(WorkScope.callUnlimited(() -> updateIndex(view, position)));
+  public ConflictBaseline openBaseline(String checkpointId) {
+    ConflictBaseline opened = new ConflictBaseline(this, checkpointId, markPosition());
+    baseline = opened;
+    retainChanges();
+    return opened;
+  }
+
+  /** Returns null unless the document's index is stored. */
+  public @Nullable ConflictBaseline getBaseline() {
+    return baseline;
+  }
+
+  /**
+   * Returns about how many changes and searches the next query has to process, or nothing if it has
+   * to search the whole manual. It does not wait for a query.
+   */
+  public OptionalLong countPendingWork() {
+    ConflictBaseline stored = baseline;
+    long position = indexPosition;
+    if (position == NO_POSITION) {
+      return stored == null ? OptionalLong.empty() : stored.countChanges();
+    }
+    return OptionalLong.of(getLog().getPosition() - position + pendingSearchCount);
+  }
+
+  /** Returns the searches since the index was last stored, or 0 while any is pending. */
+  public int getUnstoredSearchCount() {
+    return pendingSearchCount > 0 ? 0 : unstoredSearchCount;
+  }
+
+  /**
+   * Runs {@code query} on the index of {@code view}, whose state was marked as {@code position}. A
+   * cancelled query keeps its finished searches.
+   */
+  <T> T runQuery(StateView view, long position, Function<ConflictIndex, T> query) {
+    lock.lock();
+    try {
+      WorkScope.checkCancellation();
+      if (index != null && position < indexPosition && !getLog().hasChangesFrom(position)) {
+        // Later queries need the present index more than that of an outdated snapshot.
+        return query.apply(ConflictIndex.searchAll(view));
+      }
+      return query.apply(updateIndex(view, position));
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Passes the index and its position to {@code action}. Returns null if a query is using it. */
+  <T> @Nullable T callIfIdle(BiFunction<ConflictIndex, Long, @Nullable T> action) {
+    if (!lock.tryLock()) {
+      return null;
+    }
+    try {
+      T result = index == null ? null : action.apply(index, indexPosition);
+      setIndex(index, indexPosition);
+      return result;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  ChangeLog getLog() {
+    return Objects.requireNonNull(log);
+  }
+
+  /** Lets the log discard the changes that neither the index nor its baseline needs. */
+  void retainChanges() {
+    ConflictBaseline stored = baseline;
+    getLog()
+        .retainFrom(Math.min(indexPosition, stored == null ? NO_POSITION : stored.getPosition()));
   }
 
   private ConflictIndex updateIndex(StateView view, long position) {
-    ChangeLog current = Objects.requireNonNull(log);
-    current.retainFrom(Math.min(indexPosition, position));
-    long[] changes = current.listChanges(indexPosition, position);
-    ConflictIndex updated = index;
-    index = null; // An exception leaves it incomplete.
-    if (updated == null || changes == null) {
-      updated = new ConflictIndex(view);
-    } else {
-      updated.applyChanges(view.getNodes(), new LongOpenHashSet(changes));
+    ConflictIndex consistent = null; // Any other exception than a cancellation discards the index.
+    try {
+      ConflictIndex moved = WorkScope.callUnlimited(() -> moveIndex(view, position));
+      setIndex(moved, position);
+      try {
+        moved.runSearches(view.getNodes());
+      } catch (ReadCancelledException e) {
+        consistent = moved;
+        throw e;
+      }
+      consistent = moved;
+      return moved;
+    } finally {
+      setIndex(consistent, position);
     }
-    index = updated;
-    indexPosition = position;
-    current.retainFrom(position);
-    return updated;
+  }
+
+  private ConflictIndex moveIndex(StateView view, long position) {
+    long formerPosition = indexPosition;
+    indexPosition = Math.min(formerPosition, position);
+    retainChanges();
+    ConflictBaseline stored = baseline;
+    ConflictIndex moved = index;
+    long[] changes = moved == null ? null : getLog().listChanges(formerPosition, position);
+    if (moved == null && stored != null) {
+      changes = stored.listChangesTo(position);
+      moved = changes == null ? null : stored.takeStoredIndex();
+    }
+    if (moved == null || changes == null) {
+      return new ConflictIndex(view);
+    }
+    moved.applyChanges(view.getNodes(), SortedIds.sortDistinct(changes, changes.length));
+    return moved;
+  }
+
+  private void setIndex(@Nullable ConflictIndex newIndex, long position) {
+    index = newIndex;
+    indexPosition = newIndex == null ? NO_POSITION : position;
+    pendingSearchCount = newIndex == null ? 0 : newIndex.getPendingSearchCount();
+    unstoredSearchCount = newIndex == null ? 0 : newIndex.getUnstoredSearchCount();
+    if (newIndex != null) {
+      retainChanges();
+    }
   }
 }

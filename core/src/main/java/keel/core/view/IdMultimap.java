@@ -16,6 +16,10 @@ final class IdMultimap {
     return sets.getOrDefault(key, LongSet.of());
   }
 
+  long[] listSortedKeys() {
+    return SortedIds.sortDistinct(sets.keySet().toLongArray(), sets.size());
+  }
+
   void addValue(long key, long value) {
     LongSet values = sets.get(key);
     if (values == null || (values instanceof LongArraySet && values.size() == MAX_ARRAY_SIZE)) {

@@ -1,13 +1,11 @@
 package keel.core.view;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.AbstractList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -218,7 +216,7 @@ public abstract class StateView implements DocumentView {
 
   @Override
   public List<Conflict> listConflicts() {
-    return queryConflicts(ConflictIndex::listConflicts);
+    return queryConflicts(index -> index.listConflicts(getNodes()));
   }
 
   /**
@@ -227,7 +225,7 @@ public abstract class StateView implements DocumentView {
   public final <T> T queryConflicts(Function<ConflictIndex, T> query) {
     return header.changePosition >= 0 && header.hasMemoryArea
         ? header.conflicts.runQuery(this, header.changePosition, query)
-        : query.apply(new ConflictIndex(this));
+        : query.apply(ConflictIndex.searchAll(this));
   }
 
   /**
@@ -391,15 +389,7 @@ public abstract class StateView implements DocumentView {
   public final long[] findIndexed(int mask) {
     LongArrayList ids = new LongArrayList();
     forEachIndexed(mask, NodeStore.ANY_VALUE, (id, _, _, _) -> ids.add(id));
-    long[] sorted = ids.elements();
-    LongArrays.radixSort(sorted, 0, ids.size());
-    int distinctCount = 0;
-    for (int index = 0; index < ids.size(); index++) {
-      if (distinctCount == 0 || sorted[index] != sorted[distinctCount - 1]) {
-        sorted[distinctCount++] = sorted[index];
-      }
-    }
-    return Arrays.copyOf(sorted, distinctCount);
+    return SortedIds.sortDistinct(ids.elements(), ids.size());
   }
 
   private List<Id> unpackIds(LongArrayList ids) {

@@ -6,14 +6,20 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import keel.core.ByteReader;
 import keel.core.Conflict;
 import keel.core.Id;
 import keel.core.NodeView;
+import keel.core.ReadCancelledException;
+import keel.core.WorkScope;
 import keel.core.codec.Composer;
 import keel.core.codec.EncodedComposition;
 import keel.core.document.BulkMerge;
 import keel.core.document.Document;
 import keel.core.document.DocumentSnapshot;
+import keel.core.view.ConflictBaseline;
+import keel.core.view.ConflictCache;
 import org.junit.jupiter.api.Test;
 
 /** Compares the incremental index of conflicts with a search of every node. */
@@ -61,6 +67,52 @@ class ConflictIndexPropertiesTest {
           }
         });
     assertThat(keptCount[0]).isGreaterThan(100);
+  }
+
+  @Test
+  void cancelledQueriesKeepTheirSearches() {
+    int[] cancellationCount = {0};
+    RandomHistory.forEachSeed(
+        40,
+        history -> {
+          Document document = history.replicas.getFirst().document;
+          for (int round = 0; round < 12; round++) {
+            history.runSteps(20);
+            int[] pollCount = {history.random.nextInt(60)};
+            try {
+              WorkScope.callCancellable(
+                  () -> pollCount[0]-- <= 0, document.createSnapshot()::countConflicts);
+            } catch (ReadCancelledException _) {
+              cancellationCount[0]++;
+            }
+            if (history.random.nextBoolean()) {
+              assertEqualsSearch(document.createSnapshot());
+            }
+          }
+        });
+    assertThat(cancellationCount[0]).isGreaterThan(100);
+  }
+
+  @Test
+  void decodedIndexFollowsLaterEdits() {
+    RandomHistory.forEachSeed(
+        60,
+        history -> {
+          Document document = history.replicas.getFirst().document;
+          ConflictBaseline baseline = document.header.conflicts.openBaseline("");
+          for (int round = 0; round < 12; round++) {
+            history.runSteps(15);
+            assertEqualsSearch(document.createSnapshot());
+            byte[] encoded = Objects.requireNonNull(baseline.encodeIndex());
+            if (history.random.nextBoolean()) {
+              document.header.conflicts = new ConflictCache();
+              baseline = document.header.conflicts.openBaseline("");
+              baseline.setStoredIndex(new long[0], () -> new ByteReader(encoded));
+              assertEqualsSearch(document.createSnapshot());
+              assertThat(document.header.conflicts.getUnstoredSearchCount()).isZero();
+            }
+          }
+        });
   }
 
   /** Returns all conflicts. */

@@ -26,7 +26,9 @@ public enum FileFormat {
   EDIT_SEGMENT("KLED"),
   COMPOSITION("KLCO"),
   BLOB("KLBL"),
-  TRANSFER_CHUNK("KLCH");
+  TRANSFER_CHUNK("KLCH"),
+  CONFLICT_INDEX("KLCI"),
+  CONFLICT_CHANGES("KLCC");
 
   public static final int HEADER_BYTES = 12;
   public static final int VERSION = 5;

@@ -17,6 +17,7 @@ import keel.storage.archive.ArchiveSegment;
 import keel.storage.archive.EditHistory;
 import keel.storage.checkpoint.Checkpoint;
 import keel.storage.checkpoint.CheckpointCopy;
+import keel.storage.checkpoint.ConflictIndexFiles;
 import keel.storage.checkpoint.TableMirrors;
 import keel.storage.composition.CompositionCodec;
 import keel.storage.composition.KeptCompositions;
@@ -44,6 +45,7 @@ public record Recovery(
     Checkpoint checkpoint,
     Document document,
     EditHistory history,
+    ConflictIndexFiles conflictFiles,
     List<LogContent> logs,
     List<String> garbage,
     long lastFileNumber) {
@@ -121,6 +123,7 @@ public record Recovery(
         Failures.decode(
             FileNames.CHECKPOINT,
             () -> Document.openForEditing(checkpoint.store(), manifest.deviceId(), random));
+    ConflictIndexFiles conflictFiles = ConflictIndexFiles.open(disk, checkpoint.store(), document);
     LogReplay.replayLogs(document, history.getCompositions(), logs);
     for (LogContent log : logs) {
       if (log.composition() != null) {
@@ -136,6 +139,7 @@ public record Recovery(
         checkpoint,
         document,
         history,
+        conflictFiles,
         logs,
         garbage,
         lastFileNumber + random.nextInt(MAX_FILE_NUMBER_STEP));

@@ -22,6 +22,7 @@ import keel.storage.archive.EditHistory;
 import keel.storage.checkpoint.Checkpoint;
 import keel.storage.checkpoint.CheckpointSchedule;
 import keel.storage.checkpoint.CheckpointWriter;
+import keel.storage.checkpoint.ConflictIndexFiles;
 import keel.storage.checkpoint.ReplyIndex;
 import keel.storage.checkpoint.TableMirrors;
 import keel.storage.composition.CompositionCodec;
@@ -61,6 +62,8 @@ final class Checkpointer {
   private final WriteAheadLog log;
   private final EditHistory history;
   private final ReplyIndex replies;
+  private final ConflictIndexFiles conflictFiles;
+  private final ConflictIndexWriter conflictWriter;
   private final AtomicLong fileNumbers;
   private final CheckpointSchedule schedule;
   private final JobQueue jobs = new JobQueue();
@@ -81,6 +84,7 @@ final class Checkpointer {
       EditHistory history,
       ReplyIndex replies,
       Checkpoint checkpoint,
+      ConflictIndexFiles conflictFiles,
       AtomicLong fileNumbers) {
     this.replica = replica;
     this.disk = disk;
@@ -89,6 +93,8 @@ final class Checkpointer {
     this.history = history;
     this.replies = replies;
     this.checkpoint = checkpoint;
+    this.conflictFiles = conflictFiles;
+    this.conflictWriter = new ConflictIndexWriter(replica, environment, conflictFiles);
     this.fileNumbers = fileNumbers;
     this.schedule = new CheckpointSchedule(environment);
   }
@@ -150,12 +156,19 @@ final class Checkpointer {
       var _ = enqueueJob(this::checkpointAndArchive).exceptionally(this::reportFailure);
     } else if (mayHaveUnarchivedLogs && !schedule.isBackingOff()) {
       var _ = enqueueJob(this::archiveLogs).exceptionally(this::reportFailure);
+    } else if (conflictWriter.pollDue()) {
+      var _ = enqueueJob(conflictWriter::writeIndex).exceptionally(this::reportFailure);
     }
   }
 
   /** Completes after all jobs, a flush and, if it is worthwhile, a last checkpoint. */
   CompletableFuture<Void> finishJobs() {
-    return jobs.enqueue(() -> replica.flush().thenCompose(_ -> checkpointBeforeClose()))
+    return jobs.enqueue(
+            () ->
+                replica
+                    .flush()
+                    .thenCompose(_ -> checkpointBeforeClose())
+                    .thenCompose(_ -> conflictWriter.writeIndex()))
         .whenComplete((_, _) -> checkpoint.listTables().forEach(RecordTable::closeDescriptor));
   }
 
@@ -409,6 +422,7 @@ final class Checkpointer {
         new TableMirrors(disk).writeMissingFiles(next.store().listTables());
       }
       writer.commit(next);
+      conflictFiles.recordCheckpoint(next.store(), snapshot);
       return next;
     } finally {
       runningWriter = null;

@@ -123,7 +123,15 @@ public final class DurableReplica implements Replica {
             this::fail);
     checkpointer =
         new Checkpointer(
-            this, disk, environment, log, history, replies, recovery.checkpoint(), fileNumbers);
+            this,
+            disk,
+            environment,
+            log,
+            history,
+            replies,
+            recovery.checkpoint(),
+            recovery.conflictFiles(),
+            fileNumbers);
     server = new CheckpointServer(environment, manifest, checkpointer);
     manifestRestorer = new ManifestRestorer(disk, environment, manifest);
     rebuilder = new StateRebuilder(this, disk, environment, fileNumbers);

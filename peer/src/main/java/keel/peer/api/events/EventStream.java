@@ -130,6 +130,10 @@ public final class EventStream implements Handler, ReplicaListener, ChangeListen
     replica.addListener(this);
   }
 
+  public EventLoop getEventLoop() {
+    return eventLoop;
+  }
+
   @Override
   public void handleRequest(Exchange exchange) {
     Subscriber subscriber =

@@ -1,8 +1,15 @@
 package keel.peer.api.review;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import keel.core.ReadCancelledException;
+import keel.core.WorkScope;
+import keel.core.document.Document;
 import keel.core.document.DocumentSnapshot;
 import keel.peer.api.context.ApiContext;
+import keel.peer.api.context.NetworkControl;
 import keel.peer.http.Exchange;
 import keel.peer.http.Handler;
 import keel.peer.http.JsonFields;
@@ -10,67 +17,110 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * {@code GET /conflicts/count}, which every open editor polls. Counting searches each node that has
- * changed, so it has a budget, and waits for the end of a catch-up. Meanwhile the reply is the
- * previous count. Owned by the event loop.
+ * changed, so it follows a {@link CountSchedule}. Meanwhile the reply is the previous count.
+ * Without an editor it counts by itself, which keeps the stored index recent. Owned by the event
+ * loop.
  */
-final class ConflictCountResource implements Handler {
-  /** The pause after counting, in multiples of its duration: it takes at most 5% of a core. */
-  private static final int PAUSE_FACTOR = 20;
+final class ConflictCountResource implements Handler, NetworkControl.Listener {
+  /** A longer count continues after the reply, unless that must be exact. */
+  private static final int REPLY_TIMEOUT_MILLIS = 1000;
 
-  private record Count(int value, long versionDigest, long nextCountNanos) {}
+  private record Count(int value, long versionDigest, boolean isComplete) {}
 
   private final ApiContext context;
+  private final CountSchedule schedule = new CountSchedule();
   private @Nullable Count latest;
-  private boolean isCounting;
+  private int runningCount;
 
   ConflictCountResource(ApiContext context) {
     this.context = context;
+    context.network().addListener(this);
   }
 
   @Override
   public void handleRequest(Exchange exchange) {
-    boolean isExact = "true".equals(exchange.getQueryParameter("exact"));
-    if (isCurrent() || !(isExact || isDue())) {
-      exchange.sendJson(encodeCount(latest, !isCurrent()));
-      return;
+    if (isCurrent()) {
+      exchange.sendJson(encodeCount(latest, false));
+    } else if ("true".equals(exchange.getQueryParameter("exact"))) {
+      exchange.sendJsonWhenDone(startCount(() -> false), this::encodeResult);
+    } else if (runningCount == 0
+        && schedule.isDue(isCatchingUp(), countWork(), System.nanoTime())) {
+      CompletableFuture<@Nullable Count> reply = startCount(schedule::isSuspended).copy();
+      var _ =
+          exchange
+              .getEventLoop()
+              .schedule(() -> reply.complete(null), REPLY_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+      exchange.sendJsonWhenDone(reply, this::encodeResult);
+    } else {
+      exchange.sendJson(encodeCount(latest, true));
     }
-    DocumentSnapshot snapshot = context.replica().getDocument().createSnapshot();
-    CompletableFuture<Count> count =
-        CompletableFuture.supplyAsync(() -> countConflicts(snapshot), context.requestWorker());
-    isCounting = true;
-    boolean isComplete = context.replica().hasMemoryArea();
-    exchange.sendJsonWhenDone(
-        count.whenCompleteAsync(
-            (result, _) -> {
-              isCounting = false;
-              if (result != null) {
-                // The memory area adds conflicts when it arrives, at the same version.
-                latest = isComplete ? result : new Count(result.value, 0, result.nextCountNanos);
-              }
-            },
-            exchange.getEventLoop()),
-        result -> encodeCount(result, !isComplete));
   }
 
+  @Override
+  public void onMaintenance() {
+    long work = countWork();
+    schedule.recordSecond(isCatchingUp(), work);
+    if (runningCount == 0
+        && context.replica().hasMemoryArea()
+        && schedule.isBackgroundCountDue(work, System.nanoTime())) {
+      try {
+        var _ = startCount(schedule::isSuspended);
+      } catch (RejectedExecutionException ignored) {
+        // The next call tries again.
+      }
+    }
+  }
+
+  /** The result is null if the count was cancelled. */
+  private CompletableFuture<@Nullable Count> startCount(BooleanSupplier isCancelled) {
+    DocumentSnapshot snapshot = context.replica().getDocument().createSnapshot();
+    boolean isComplete = context.replica().hasMemoryArea();
+    long startNanos = System.nanoTime();
+    CompletableFuture<@Nullable Count> count =
+        CompletableFuture.<@Nullable Count>supplyAsync(
+            () -> countConflicts(snapshot, isComplete, isCancelled), context.requestWorker());
+    runningCount++;
+    return count.whenCompleteAsync(
+        (result, failure) -> {
+          runningCount--;
+          latest = result != null ? result : latest;
+          if (result != null || failure != null) {
+            schedule.recordCount(startNanos, System.nanoTime());
+          }
+        },
+        context.events().getEventLoop());
+  }
+
+  /** The memory area adds conflicts when it arrives, at the same version. */
   private boolean isCurrent() {
     return latest != null
+        && latest.isComplete
         && latest.versionDigest == context.replica().getDocument().getVersion().getDigest();
   }
 
-  private boolean isDue() {
-    return !isCounting
-        && (latest == null || System.nanoTime() - latest.nextCountNanos >= 0)
-        && !context.network().getStatus().isCatchingUp();
+  private boolean isCatchingUp() {
+    return context.network().getStatus().isCatchingUp();
   }
 
-  private static Count countConflicts(DocumentSnapshot snapshot) {
-    long startNanos = System.nanoTime();
-    int count = snapshot.countConflicts();
-    long endNanos = System.nanoTime();
-    return new Count(
-        count,
-        snapshot.getVersion().getDigest(),
-        endNanos + PAUSE_FACTOR * (endNanos - startNanos));
+  private long countWork() {
+    Document document = context.replica().getDocument();
+    return document.header.conflicts.countPendingWork().orElse(document.getNodeCount());
+  }
+
+  private static @Nullable Count countConflicts(
+      DocumentSnapshot snapshot, boolean isComplete, BooleanSupplier isCancelled) {
+    try {
+      return new Count(
+          WorkScope.callCancellable(isCancelled, snapshot::countConflicts),
+          snapshot.getVersion().getDigest(),
+          isComplete);
+    } catch (ReadCancelledException _) {
+      return null;
+    }
+  }
+
+  private JsonFields encodeResult(@Nullable Count result) {
+    return result == null ? encodeCount(latest, true) : encodeCount(result, !result.isComplete);
   }
 
   private static JsonFields encodeCount(@Nullable Count count, boolean isStale) {

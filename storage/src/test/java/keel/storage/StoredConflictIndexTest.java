@@ -1,0 +1,230 @@
+package keel.storage;
+
+import static keel.storage.Fixtures.createManual;
+import static keel.storage.Fixtures.join;
+import static keel.storage.Fixtures.openDirectory;
+import static keel.storage.Fixtures.readMissing;
+import static keel.storage.Fixtures.save;
+import static keel.storage.Fixtures.sendEdits;
+import static keel.storage.checkpoint.ConflictIndexFiles.CHANGES_NAME;
+import static keel.storage.checkpoint.ConflictIndexFiles.INDEX_NAME;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import keel.core.ByteReader;
+import keel.core.ByteWriter;
+import keel.core.Conflict;
+import keel.core.Edit;
+import keel.core.Id;
+import keel.core.InvalidOperationException;
+import keel.core.NodeContent;
+import keel.core.NodeView;
+import keel.core.Operation;
+import keel.core.Position;
+import keel.core.codec.Composer;
+import keel.core.document.Document;
+import keel.simulateddisk.MemoryDisk;
+import keel.storage.composition.CompositionCodec;
+import keel.storage.file.DiskFiles;
+import keel.storage.file.FileFormat;
+import org.junit.jupiter.api.Test;
+
+/** Whatever has happened to its files, the stored index lists the conflicts of a full search. */
+class StoredConflictIndexTest {
+  /** Any search makes the index worth storing, and no checkpoint starts by itself. */
+  private static final CheckpointPolicy POLICY = new CheckpointPolicy(3, 1 << 30, 1 << 30, 1 << 30);
+
+  private final TestRuntime runtime = new TestRuntime(1);
+
+  @Test
+  void equalsFullSearchAfterSeededCrashes() {
+    int reusedCount = 0;
+    int conflictCount = 0;
+    for (int seed = 0; seed < 30; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      MemoryDisk disk = new MemoryDisk();
+      Fixtures.create(runtime, disk, createManual(4, 5));
+      Replica replica = open(disk);
+      Replica remote = join(runtime, replica, new MemoryDisk());
+      for (int round = 0; round < 8; round++) {
+        disk.crashAfterSteps(random.nextBoolean() ? random.nextInt(200) : Integer.MAX_VALUE);
+        try {
+          runWorkload(random, replica, remote);
+        } catch (RuntimeException e) {
+          assertThat(disk.hasCrashed()).as("crashed before " + e).isTrue();
+        }
+        runtime.runAllTasks();
+        disk = random.nextBoolean() ? disk.copyAfterKill() : disk.copyAfterPowerLoss(random);
+        replica = open(disk);
+        reusedCount += hasStoredIndex(replica.getDocument()) ? 1 : 0;
+        // Otherwise the index stays on the disk through further checkpoints.
+        if (random.nextBoolean()) {
+          conflictCount += assertEqualsFullSearch(replica.getDocument()).size();
+        }
+        assertEqualsFullSearch(openDirectory(disk.copyAfterKill()).openReadOnly().document());
+      }
+    }
+    assertThat(reusedCount).isGreaterThan(120);
+    assertThat(conflictCount).isGreaterThan(500);
+  }
+
+  @Test
+  void startRepeatsOnlyTheSearchesOfChangedNodes() {
+    List<Integer> searchCounts = new ArrayList<>();
+    for (int chapterCount : List.of(10, 40)) {
+      MemoryDisk disk = new MemoryDisk();
+      Replica replica = createConflicts(disk, chapterCount);
+      List<Id> paragraphs = replica.getDocument().getChildren(Fixtures.getChapter(replica, 0));
+      save(runtime, replica, new Operation.Relabel(paragraphs.get(0), "Checkpointed"));
+      runtime.await(replica.writeCheckpoint());
+      save(runtime, replica, new Operation.Relabel(paragraphs.get(1), "Logged"));
+
+      Document document = open(disk.copyAfterKill()).getDocument();
+      assertThat(assertEqualsFullSearch(document)).hasSize(5 * chapterCount - 2);
+      searchCounts.add(document.header.conflicts.getUnstoredSearchCount());
+    }
+    assertThat(searchCounts).containsExactly(2, 2);
+  }
+
+  @Test
+  void rebuildsMissingDamagedStaleOrForeignFiles() throws IOException {
+    MemoryDisk foreign = new MemoryDisk();
+    createConflicts(foreign, 3);
+    MemoryDisk intact = new MemoryDisk();
+    Replica replica = createConflicts(intact, 2);
+    MemoryDisk stale = intact.copyAfterKill();
+    List<Id> paragraphs = replica.getDocument().getChildren(Fixtures.getChapter(replica, 0));
+    save(runtime, replica, new Operation.Relabel(paragraphs.getFirst(), "Settled"));
+    runtime.await(replica.writeCheckpoint());
+    assertEqualsFullSearch(replica.getDocument());
+    runtime.await(replica.close());
+    assertThat(countSearchesOfStart(intact)).isZero();
+
+    for (List<String> names :
+        List.of(List.of(INDEX_NAME), List.of(CHANGES_NAME), List.of(INDEX_NAME, CHANGES_NAME))) {
+      List<MemoryDisk> copies = new ArrayList<>();
+      for (int index = 0; index < 4; index++) {
+        copies.add(intact.copyAfterKill());
+      }
+      for (String name : names) {
+        copies.get(0).deleteFile(name);
+        copies.get(1).flipBit(name, 8L * DiskFiles.readFile(intact, name).length - 40);
+        copies.get(2).copyFileFrom(stale, name);
+        copies.get(3).copyFileFrom(foreign, name);
+      }
+      copies.forEach(copy -> assertThat(countSearchesOfStart(copy)).isEqualTo(9));
+    }
+
+    ByteReader input =
+        FileFormat.CONFLICT_CHANGES.decodeEnvelope("", DiskFiles.readFile(intact, CHANGES_NAME));
+    ByteWriter output = new ByteWriter(64);
+    output.writeString(input.readString() + " of another release");
+    output.writeBytes(input.readBytes(input.getEnd() - input.getPosition()));
+    DiskFiles.replaceFile(
+        intact, CHANGES_NAME, FileFormat.CONFLICT_CHANGES.encodeEnvelope(output.toByteArray()));
+    assertThat(countSearchesOfStart(intact)).isEqualTo(9);
+  }
+
+  private int countSearchesOfStart(MemoryDisk disk) {
+    Document document = open(disk.copyAfterKill()).getDocument();
+    assertThat(assertEqualsFullSearch(document)).hasSize(9);
+    return document.header.conflicts.getUnstoredSearchCount();
+  }
+
+  /** Returns a replica with a conflict in each paragraph, whose index is stored. */
+  private Replica createConflicts(MemoryDisk disk, int chapterCount) {
+    Fixtures.create(runtime, disk, createManual(chapterCount, 5));
+    Replica replica = open(disk);
+    Replica remote = join(runtime, replica, new MemoryDisk());
+    for (NodeView node : listNodes(replica)) {
+      if (node.type().equals("para")) {
+        save(runtime, replica, new Operation.Relabel(node.id(), "Bow"));
+        save(runtime, remote, new Operation.Relabel(node.id(), "Stern"));
+      }
+    }
+    sendEdits(runtime, remote, replica);
+    runtime.await(replica.writeCheckpoint());
+    assertEqualsFullSearch(replica.getDocument());
+    runtime.await(replica.close());
+    return open(disk);
+  }
+
+  private void runWorkload(SplittableRandom random, Replica replica, Replica remote) {
+    for (int step = random.nextInt(60); step > 0; step--) {
+      switch (random.nextInt(12)) {
+        case 0 -> sendEdits(runtime, remote, replica);
+        case 1 -> {
+          List<Edit> edits = readMissing(runtime, remote, replica.getDocument().getVersion());
+          if (!edits.isEmpty()) {
+            runtime.await(
+                replica.mergeComposition(
+                    CompositionCodec.compress(Composer.composeEdits(edits)).bytes()));
+          }
+        }
+        case 2 -> runtime.await(replica.writeCheckpoint());
+        case 3 -> {
+          assertEqualsFullSearch(replica.getDocument());
+          for (int second = 0; second < 120; second++) {
+            replica.runMaintenance();
+            runtime.runAllTasks();
+          }
+        }
+        default -> editRandomly(random, random.nextBoolean() ? replica : remote);
+      }
+    }
+    if (random.nextInt(3) == 0) {
+      runtime.await(replica.close());
+    }
+  }
+
+  private void editRandomly(SplittableRandom random, Replica replica) {
+    List<NodeView> nodes = listNodes(replica);
+    Id node = nodes.get(random.nextInt(nodes.size())).id();
+    Id other = nodes.get(random.nextInt(nodes.size())).id();
+    String word = random.nextInt(100) + " ";
+    try {
+      save(
+          runtime,
+          replica,
+          switch (random.nextInt(12)) {
+            case 0 -> new Operation.Delete(node);
+            case 1, 2 -> new Operation.Move(node, other, Position.LAST);
+            case 3, 4 ->
+                new Operation.Insert(node, Position.FIRST, NodeContent.of("para", "", word));
+            case 5 -> new Operation.SplitText(node, 2, null, null);
+            case 6 -> new Operation.JoinText(node, other);
+            case 7 -> new Operation.SetAttribute(node, "condition", word, null);
+            case 8 -> new Operation.Relabel(node, word);
+            default -> new Operation.Splice(node, 0, 1, word, null);
+          });
+    } catch (InvalidOperationException ignored) {
+      // The nodes are random.
+    }
+  }
+
+  private static List<NodeView> listNodes(Replica replica) {
+    List<NodeView> nodes = new ArrayList<>();
+    replica
+        .getDocument()
+        .walkSubtree(replica.getDocument().getRootId(), (node, _) -> nodes.add(node));
+    return nodes;
+  }
+
+  private Replica open(MemoryDisk disk) {
+    return openDirectory(disk).open(runtime.createEnvironment(POLICY));
+  }
+
+  private static boolean hasStoredIndex(Document document) {
+    return document.header.conflicts.countPendingWork().isPresent();
+  }
+
+  /** A document searches all its nodes, and a snapshot uses the index. */
+  private static List<Conflict> assertEqualsFullSearch(Document document) {
+    List<Conflict> conflicts = document.createSnapshot().listConflicts();
+    assertThat(conflicts).isEqualTo(document.listConflicts());
+    return conflicts;
+  }
+}
