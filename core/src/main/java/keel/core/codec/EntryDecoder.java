@@ -21,6 +21,7 @@ import keel.core.state.OrderKeys;
 import keel.core.state.PackedIds;
 import keel.core.state.Run;
 import keel.core.state.SiteTable;
+import org.jspecify.annotations.Nullable;
 
 /** Reads what {@link EntryEncoder} wrote. Bad input throws {@link MalformedDataException}. */
 abstract class EntryDecoder {
@@ -31,6 +32,7 @@ abstract class EntryDecoder {
       Entry.Tombstone.RemovalOrder.values();
 
   private int[] previousKey = NO_KEY;
+  private @Nullable SharedEntryDecoder sharedEntries;
 
   /** Reads a number from 0 to {@code maximum}. */
   abstract int readInt(int maximum);
@@ -60,6 +62,7 @@ abstract class EntryDecoder {
 
   final void clearPreviousKey() {
     previousKey = NO_KEY;
+    sharedEntries = null;
   }
 
   static long packId(int siteIndex, long counter, int minCounter) {
@@ -82,8 +85,20 @@ abstract class EntryDecoder {
     if (ordinal > EntryKind.CHARACTER.ordinal() || (tag & EntryEncoder.IS_INHERITED) != 0) {
       throw new MalformedDataException("entry with unknown tag " + tag);
     }
-    Entry entry = readFields(EntryKind.fromOrdinal(ordinal));
+    EntryKind kind = EntryKind.fromOrdinal(ordinal);
+    if (SharedEntryDecoder.isShared(kind, tag)) {
+      return readShared(kind);
+    }
+    Entry entry = readFields(kind);
     return (tag & EntryEncoder.HAS_SCOPE) == 0 ? entry : readScope(entry);
+  }
+
+  private Entry readShared(EntryKind kind) {
+    SharedEntryDecoder shared =
+        sharedEntries == null ? new SharedEntryDecoder(this) : sharedEntries;
+    Entry entry = shared.readEntry(kind);
+    sharedEntries = shared.isFull() ? null : shared;
+    return entry;
   }
 
   private Entry readScope(Entry entry) {
@@ -150,7 +165,7 @@ abstract class EntryDecoder {
       case WORD_CHANGE -> new Entry.WordChange(id, readKey(), readKey(), readContent());
       case TEXT_HEAD -> new Entry.TextHead(id, readTimestamp(id), readContext());
       case TOMBSTONE -> readTombstone(id);
-      case TEXT_GAP -> new Entry.PrunedRange(id, readKey(), readKey(), readId(), readContext());
+      case TEXT_GAP -> readGap(id);
       case TEXT_SIDE -> readTextSides(id);
       case TEXT_MERGE -> readTextMerge(id);
       case JOIN_CONTEXT -> new Entry.JoinContext(id, readId(), readContext());
@@ -260,7 +275,11 @@ abstract class EntryDecoder {
     return new Entry.Markup(id, readKey(), readKey(), readSymbol(), readAttributes());
   }
 
-  private Entry.Tombstone readTombstone(long id) {
+  final Entry.PrunedRange readGap(long id) {
+    return new Entry.PrunedRange(id, readKey(), readKey(), readId(), readContext());
+  }
+
+  final Entry.Tombstone readTombstone(long id) {
     int code = readInt(Integer.MAX_VALUE);
     int generation = code >> EntryEncoder.REMOVAL_ORDER_BITS;
     int order = code - (generation << EntryEncoder.REMOVAL_ORDER_BITS);
@@ -285,7 +304,7 @@ abstract class EntryDecoder {
    * Reads the id that names a text side. In a site's first edit, format 2 could write the counter
    * 0. It is read as 1, the first counter of that edit.
    */
-  private long readChangeId() {
+  final long readChangeId() {
     long id = readId(0);
     return id != PackedIds.NONE && PackedIds.getCounter(id) == 0 ? id + 1 : id;
   }
@@ -346,7 +365,7 @@ abstract class EntryDecoder {
     return context;
   }
 
-  private Map<String, String> readAttributes() {
+  final Map<String, String> readAttributes() {
     int count = readCount();
     if (count == 0) {
       return Map.of();

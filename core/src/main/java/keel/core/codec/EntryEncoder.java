@@ -10,6 +10,7 @@ import keel.core.state.Extent;
 import keel.core.state.HiddenSide;
 import keel.core.state.OrderKeys;
 import keel.core.state.PackedIds;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Divides keys and entries into fields, for {@link EntryDecoder}. A key is written after the
@@ -37,7 +38,10 @@ abstract class EntryEncoder {
   /** In a stored record, the tag of an entry that the node inherits. */
   static final int IS_INHERITED = 32;
 
-  /** The tag of an entry that ends with a scope; see {@link #writeScope}. */
+  /**
+   * The tag of an entry that ends with a scope; see {@link #writeScope}. A text entry has none, and
+   * the flag selects the form of {@link SharedEntryEncoder}.
+   */
   static final int HAS_SCOPE = 64;
 
   static final int HAS_CHILD_END = 1;
@@ -55,6 +59,7 @@ abstract class EntryEncoder {
   private static final int[] NO_KEY = {};
 
   private int[] previousKey = NO_KEY;
+  private @Nullable SharedEntryEncoder sharedEntries;
 
   /** Returns the tag, without flags, of the kind with {@code ordinal}. */
   static int encodeKindOrdinal(int ordinal) {
@@ -90,8 +95,10 @@ abstract class EntryEncoder {
     writeNumber(NodeEncoder.encodeZigzag(value));
   }
 
+  /** Makes the following keys and entries independent of all earlier ones. */
   final void clearPreviousKey() {
     previousKey = NO_KEY;
+    sharedEntries = null;
   }
 
   /**
@@ -129,6 +136,9 @@ abstract class EntryEncoder {
 
   /** As {@link #writeEntry(Entry)}, with {@code flags} in the tag. */
   final void writeEntry(Entry entry, int flags) {
+    if (SharedEntryEncoder.mayShare(entry) && tryWriteShared(entry)) {
+      return;
+    }
     Extent extent = entry instanceof Entry.Ranged ranged ? ranged.extent() : Extent.UNBOUNDED;
     long[] ids = getScopeIds(entry);
     boolean isWeak = entry instanceof Entry.DeleteMarker marker && marker.isWeak();
@@ -138,6 +148,14 @@ abstract class EntryEncoder {
     if (hasScope) {
       writeScope(extent, ids, isWeak);
     }
+  }
+
+  private boolean tryWriteShared(Entry entry) {
+    SharedEntryEncoder shared =
+        sharedEntries == null ? new SharedEntryEncoder(this) : sharedEntries;
+    boolean isWritten = shared.tryWriteEntry(entry);
+    sharedEntries = shared.isFull() ? null : shared;
+    return isWritten;
   }
 
   private static long[] getScopeIds(Entry entry) {
@@ -238,13 +256,7 @@ abstract class EntryEncoder {
         writeContext(head.context());
       }
       case TOMBSTONE -> writeTombstone((Entry.Tombstone) entry);
-      case TEXT_GAP -> {
-        Entry.PrunedRange gap = (Entry.PrunedRange) entry;
-        writeKey(gap.first());
-        writeKey(gap.last());
-        writeId(gap.firstInsertion());
-        writeContext(gap.context());
-      }
+      case TEXT_GAP -> writeGap((Entry.PrunedRange) entry);
       case TEXT_SIDE -> writeTextSides((Entry.TextSides) entry);
       case TEXT_MERGE -> {
         Entry.TextMerge merge = (Entry.TextMerge) entry;
@@ -347,19 +359,30 @@ abstract class EntryEncoder {
     }
   }
 
-  private void writeTombstone(Entry.Tombstone tombstone) {
+  final void writeGap(Entry.PrunedRange gap) {
+    writeKey(gap.first());
+    writeKey(gap.last());
+    writeId(gap.firstInsertion());
+    writeContext(gap.context());
+  }
+
+  final void writeTombstone(Entry.Tombstone tombstone) {
     writeNumber((long) tombstone.generation() << REMOVAL_ORDER_BITS | tombstone.order().ordinal());
     writeKey(tombstone.key());
     writeContent(tombstone.characters());
     writeId(tombstone.copy());
   }
 
-  /** After the keys, writes twice the number of sides, plus 1 if they are closed. */
-  private void writeTextSides(Entry.TextSides entry) {
+  final void writeSideRange(Entry.TextSides entry) {
     writeId(entry.winner());
     writeKey(entry.lower());
     writeId(entry.upperFamily());
     writeKey(entry.upper());
+  }
+
+  /** After the keys, writes twice the number of sides, plus 1 if they are closed. */
+  private void writeTextSides(Entry.TextSides entry) {
+    writeSideRange(entry);
     if (entry.generation() > 0) {
       writeNumber(REOPENED_SIDES);
       writeNumber(REOPENED_SIDES);
@@ -419,7 +442,7 @@ abstract class EntryEncoder {
     writeAttributes(markup.attributes());
   }
 
-  private void writeAttributes(Map<String, String> attributes) {
+  final void writeAttributes(Map<String, String> attributes) {
     writeNumber(attributes.size());
     for (Map.Entry<String, String> attribute : attributes.entrySet()) {
       writeSymbol(attribute.getKey());

@@ -171,9 +171,73 @@ final class NodeTranscoder {
       EntryKind kind = EntryKind.fromOrdinal(EntryEncoder.decodeKindOrdinal(tag));
       context = Math.min(kind.ordinal(), MAX_KIND_CONTEXT);
       id = fields.copyId(entryIds[context], kind == EntryKind.ORIGIN ? id : node);
+      if (SharedEntryDecoder.isShared(kind, tag)) {
+        copySharedFields(kind, id, timestamps[context]);
+        continue;
+      }
       copyEntryFields(kind, id, timestamps[context]);
       if ((tag & EntryEncoder.HAS_SCOPE) != 0) {
         copyScope(id);
+      }
+    }
+  }
+
+  /** See {@link SharedEntryEncoder}. */
+  private void copySharedFields(EntryKind kind, long id, Column entryTimestamps) {
+    switch (kind) {
+      case TEXT_HEAD -> {
+        copyTimestamp(entryTimestamps, id);
+        copyList(() -> fields.copyId(otherIds, id));
+      }
+      case TEXT_GAP -> {
+        if (fields.copyVarint(otherNumbers) == 0) {
+          copyEntryFields(kind, id, entryTimestamps);
+        }
+      }
+      case TEXT_MERGE -> {
+        fields.copyId(otherIds, id);
+        fields.copyVarint(otherNumbers);
+        copyList(() -> copyTombstone(id));
+      }
+      default -> {
+        copySideRange(id);
+        boolean hasBases = (fields.copyVarint(otherNumbers) & SharedEntryEncoder.HAS_BASES) != 0;
+        fields.copyVarint(otherNumbers);
+        copyPieces(id);
+        copyPieces(id);
+        copyList(() -> copySideBody(id, hasBases));
+      }
+    }
+  }
+
+  private void copySideBody(long id, boolean hasBase) {
+    fields.copyId(otherIds, id);
+    if (hasBase) {
+      copyLong();
+    }
+    copySideMarks();
+    copyPieces(id);
+  }
+
+  private void copyPieces(long id) {
+    copyList(
+        () -> {
+          fields.copyString();
+          if (fields.copyId(otherIds, id) != PackedIds.NONE) {
+            otherKeys.copyKey(id, 0, id);
+          }
+        });
+  }
+
+  /** See {@link ElementWriter#writeList}. */
+  private void copyList(Runnable literalCopier) {
+    for (long code; (code = fields.copyVarint(otherNumbers)) != 0; ) {
+      if (code % 2 != 0) {
+        fields.copyVarint(otherNumbers);
+      } else {
+        for (long count = code / 2; count > 0; count--) {
+          literalCopier.run();
+        }
       }
     }
   }
@@ -314,11 +378,15 @@ final class NodeTranscoder {
     fields.copyId(otherIds, id);
   }
 
+  private void copySideRange(long id) {
+    fields.copyId(otherIds, id);
+    otherKeys.copyKey(id, 0, id);
+    fields.copyId(otherIds, id);
+    otherKeys.copyKey(id, 0, id);
+  }
+
   private void copyTextSides(long id) {
-    fields.copyId(otherIds, id);
-    otherKeys.copyKey(id, 0, id);
-    fields.copyId(otherIds, id);
-    otherKeys.copyKey(id, 0, id);
+    copySideRange(id);
     long code = fields.copyVarint(otherNumbers);
     code = code == EntryEncoder.REOPENED_SIDES ? fields.copyVarint(otherNumbers) : code;
     if (code == EntryEncoder.REOPENED_SIDES) {
@@ -336,14 +404,18 @@ final class NodeTranscoder {
     }
   }
 
-  private void copyHiddenSide(long id) {
-    fields.copyId(otherIds, id);
-    fields.copyString();
+  private void copySideMarks() {
     for (long count = fields.copyVarint(otherNumbers); count > 0; count--) {
       fields.copyVarint(otherNumbers);
       fields.copyVarint(otherNumbers);
       copyMarkValue();
     }
+  }
+
+  private void copyHiddenSide(long id) {
+    fields.copyId(otherIds, id);
+    fields.copyString();
+    copySideMarks();
     for (long count = fields.copyVarint(otherNumbers); count > 0; count--) {
       fields.copyVarint(otherNumbers);
       fields.copyVarint(otherNumbers);

@@ -1,7 +1,10 @@
 package keel.core.document;
 
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.Objects;
 import keel.core.ArchiveUnavailableException;
 import keel.core.ByteReader;
@@ -27,6 +30,8 @@ final class NodeRecords implements NodeBacking {
   /** Replaying a changed record takes about as long as replaying this many changes of state. */
   private static final int STATES_PER_RECORD = 32;
 
+  private static final int MAX_DECODED_COUNT = 32;
+
   private final Header header;
   private final NodeEncoder encoder;
   private final NodeDecoder decoder;
@@ -35,6 +40,10 @@ final class NodeRecords implements NodeBacking {
   private boolean isScanning;
   private ChangedRecords changes;
   private UnlistedChanges unlisted = new UnlistedChanges();
+
+  /** The largest changed records, for each of which {@link #changes} has only a stub. */
+  private Long2ObjectLinkedOpenHashMap<DecodedRecord> decoded =
+      new Long2ObjectLinkedOpenHashMap<>(0);
 
   /** The states that replace those in the records, both changed and stored. */
   private StateOverlay states = new StateOverlay();
@@ -58,6 +67,7 @@ final class NodeRecords implements NodeBacking {
   /** Returns a copy for another thread, which reads it with {@code headerCopy}. */
   NodeRecords copy(Header headerCopy) {
     NodeRecords copy = new NodeRecords(headerCopy, store, changes.copy());
+    copy.decoded = decoded.clone();
     copy.states = states.copy();
     copy.unlisted = unlisted.copy();
     copy.savedStateCount = savedStateCount;
@@ -87,6 +97,9 @@ final class NodeRecords implements NodeBacking {
     UnlistedChanges ownUnlisted = unlisted;
     unlisted = other.unlisted;
     other.unlisted = ownUnlisted;
+    Long2ObjectLinkedOpenHashMap<DecodedRecord> ownDecoded = decoded;
+    decoded = other.decoded;
+    other.decoded = ownDecoded;
   }
 
   @Override
@@ -99,8 +112,8 @@ final class NodeRecords implements NodeBacking {
     if (record == null) {
       return null;
     }
-    Node node = header.decodedRecords.findNode(record.getArray());
-    node = node != null ? node : decoder.decode(id, record);
+    DecodedRecord whole = decoded.get(id);
+    Node node = whole != null ? whole.createNode() : decoder.decode(id, record);
     OverlayState state = states.get(id);
     if (state != null) {
       state.applyTo(node);
@@ -117,7 +130,7 @@ final class NodeRecords implements NodeBacking {
   @Override
   public boolean readOutline(long id, NodeOutline outline, NodeOutline.Detail detail) {
     ByteReader record = openRecord(id, /* usesCursor= */ true);
-    if (record == null) {
+    if (record == null || (detail != NodeOutline.Detail.STATE && decoded.containsKey(id))) {
       return false;
     }
     decoder.readOutline(id, record, outline, detail);
@@ -136,13 +149,36 @@ final class NodeRecords implements NodeBacking {
 
   @Override
   public void saveNode(Node node) {
-    byte[] record = encoder.encode(node);
-    changes.put(node.id, record);
-    header.decodedRecords.addRecord(record, node);
+    decoded.remove(node.id);
+    int elementCount = DecodedRecord.countElements(node);
+    if (elementCount < DecodedRecord.MIN_ELEMENT_COUNT) {
+      changes.put(node.id, encoder.encode(node));
+    } else {
+      saveDecoded(node.id, new DecodedRecord(node, elementCount, header.symbols));
+    }
     states.remove(node.id);
     if (!node.isListed) {
       unlisted.addNode(node.placement.family(), node.id);
     }
+  }
+
+  private void saveDecoded(long id, DecodedRecord record) {
+    changes.put(id, record.encodeStub(encoder));
+    decoded.put(id, record);
+    if (decoded.size() > MAX_DECODED_COUNT) {
+      long smallest =
+          Collections.min(
+                  decoded.long2ObjectEntrySet(),
+                  Comparator.comparingInt(each -> each.getValue().elementCount))
+              .getLongKey();
+      changes.put(smallest, decoded.remove(smallest).encodeRecord(encoder));
+    }
+  }
+
+  /** Returns {@code changed}, the changed record of {@code id}, or what that is a stub of. */
+  private byte[] replaceStub(long id, byte[] changed) {
+    DecodedRecord whole = decoded.get(id);
+    return whole == null ? changed : whole.encodeRecord(encoder);
   }
 
   @Override
@@ -175,11 +211,11 @@ final class NodeRecords implements NodeBacking {
 
   byte @Nullable [] findRecord(long id) {
     byte[] changed = changes.get(id);
-    byte[] record = changed != null ? changed : store.readRecord(id);
+    byte[] record = changed != null ? replaceStub(id, changed) : store.readRecord(id);
     return record == null ? null : applyState(id, record);
   }
 
-  /** The result is valid until the next read, and the state in it may be outdated. */
+  /** The result is valid until the next read, may be a stub, and its state may be outdated. */
   private @Nullable ByteReader openRecord(long id, boolean usesCursor) {
     ByteReader changed = changes.openRecord(id);
     if (changed != null || usesCursor) {
@@ -208,7 +244,11 @@ final class NodeRecords implements NodeBacking {
    */
   void forEachLiveRecord(NodeStore.RecordVisitor visitor) {
     store.forEachLiveRecord(visitor);
-    changes.forEach((id, record) -> visitor.visitRecord(id, record, 0, record.length));
+    changes.forEach(
+        (id, changed) -> {
+          byte[] record = replaceStub(id, changed);
+          visitor.visitRecord(id, record, 0, record.length);
+        });
     states.forEachId(
         id -> {
           // The record of a restored node may still be in the archive.
@@ -222,6 +262,7 @@ final class NodeRecords implements NodeBacking {
   /** Switches to {@code newStore}, which holds the records of {@code saved}. */
   void installCheckpoint(NodeRecords saved, NodeStore newStore) {
     changes = changes.subtract(saved.changes);
+    decoded.keySet().removeIf(id -> !changes.contains(id));
     StateOverlay remainingStates = states.subtract(saved.states);
     for (long id : changes.listIds().toLongArray()) {
       OverlayState state = states.get(id);
@@ -246,7 +287,10 @@ final class NodeRecords implements NodeBacking {
         (id, record) -> {
           if ((mask & (RecordIndex.MAY_HAVE_CONFLICT | RecordIndex.ANNOTATED)) != 0
               || !NodeDecoder.isLive(record)) {
-            Node node = decodeNode(id, record);
+            Node node =
+                decoded.containsKey(id)
+                    ? Objects.requireNonNull(loadNode(id))
+                    : decodeNode(id, record);
             int flags = RecordIndex.getFlags(node, header.sites, mask);
             if (flags != 0
                 && (family == NodeStore.ANY_VALUE || family == node.placement.family())) {

@@ -8,7 +8,6 @@ import keel.core.Edit;
 import keel.core.KeyedRequest;
 import keel.core.MalformedDataException;
 import keel.core.codec.LatestRequests;
-import keel.core.state.DecodedRecords;
 import keel.core.state.SharedMerges;
 import keel.core.state.SiteTable;
 import keel.core.state.SymbolTable;
@@ -57,9 +56,6 @@ public final class Header {
   /** Shared by a document, its forks and its snapshots; not stored. */
   public SharedMerges merges = new SharedMerges();
 
-  /** As {@link #merges}. */
-  public DecodedRecords decodedRecords = new DecodedRecords();
-
   /** In a copy, the {@link ConflictCache#markPosition} of its state; else -1. Not stored. */
   long changePosition = -1;
 
@@ -79,7 +75,6 @@ public final class Header {
     copy.assignFrom(this);
     copy.conflicts = conflicts;
     copy.merges = merges;
-    copy.decodedRecords = decodedRecords;
     copy.changePosition = conflicts.markPosition();
     return copy;
   }
