@@ -2,11 +2,10 @@ package keel.core.codec;
 
 import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.LongConsumer;
 import keel.core.composition.NodeDelta;
 
 /**
@@ -19,9 +18,9 @@ import keel.core.composition.NodeDelta;
  * from 0 by <i>slots</i>. Used by one thread at a time.
  */
 final class BlockOrder {
-  static final int NO_SLOT = -1;
+  private static final int NO_SLOT = SlotMap.NO_SLOT;
 
-  private final Long2IntOpenHashMap slots;
+  private final SlotMap slots;
   private final LongArrayList nodes;
   private final BitSet createdSlots = new BitSet();
   private final IntArrayList creations = new IntArrayList();
@@ -36,23 +35,22 @@ final class BlockOrder {
 
   private final BitSet takenSlots = new BitSet();
   private int remainingCount;
+  private final LongConsumer requirer = this::requireIfCreated;
   private final IntArrayList stack = new IntArrayList();
   private final IntArrayFIFOQueue requiredSlots = new IntArrayFIFOQueue();
 
   BlockOrder(int expectedNodeCount) {
-    slots = new Long2IntOpenHashMap(expectedNodeCount);
-    slots.defaultReturnValue(NO_SLOT);
+    slots = new SlotMap(expectedNodeCount);
     nodes = new LongArrayList(expectedNodeCount);
   }
 
   /** Returns the slot of {@code node}, which is the next one if the node is new. */
   int addNode(long node) {
     int slot = slots.putIfAbsent(node, nodes.size());
-    if (slot != NO_SLOT) {
-      return slot;
+    if (slot == nodes.size()) {
+      nodes.add(node);
     }
-    nodes.add(node);
-    return nodes.size() - 1;
+    return slot;
   }
 
   /** Reports that the node in {@code slot} is created in the family {@code parent}. */
@@ -66,7 +64,10 @@ final class BlockOrder {
   void sortNodes() {
     nodeCount = nodes.size();
     remainingCount = nodeCount;
-    int[] parentSlots = parents.longStream().mapToInt(this::addNode).toArray();
+    int[] parentSlots = new int[parents.size()];
+    for (int index = 0; index < parentSlots.length; index++) {
+      parentSlots[index] = addNode(parents.getLong(index));
+    }
     lastChildren = new int[nodes.size()];
     Arrays.fill(lastChildren, NO_SLOT);
     previousSiblings = new int[nodeCount];
@@ -75,15 +76,12 @@ final class BlockOrder {
       previousSiblings[slot] = lastChildren[parentSlots[index]];
       lastChildren[parentSlots[index]] = slot;
     }
-    long[] existingNodes = new long[nodes.size() - creations.size()];
-    for (int index = 0, slot = -1; index < existingNodes.length; index++) {
-      slot = createdSlots.nextClearBit(slot + 1);
-      existingNodes[index] = nodes.getLong(slot);
-    }
-    LongArrays.radixSort(existingNodes);
-    for (int index = existingNodes.length - 1; index >= 0; index--) {
-      stack.push(slots.get(existingNodes[index]));
-    }
+    slots.forEachDescending(
+        slot -> {
+          if (!createdSlots.get(slot)) {
+            stack.push(slot);
+          }
+        });
   }
 
   long getNode(int slot) {
@@ -109,7 +107,7 @@ final class BlockOrder {
       requireFamily(delta, delta.creation.childFamily());
       requireFamily(delta, delta.creation.textFamily());
     }
-    delta.forEachRequiredNode(this::requireIfCreated);
+    delta.forEachRequiredNode(requirer);
   }
 
   boolean canEndBlock() {
@@ -117,14 +115,14 @@ final class BlockOrder {
   }
 
   private void requireIfCreated(long node) {
-    int slot = slots.get(node);
+    int slot = slots.findSlot(node);
     if (slot != NO_SLOT && createdSlots.get(slot)) {
       requireSlot(slot);
     }
   }
 
   private void requireFamily(NodeDelta member, long family) {
-    int slot = family == member.node ? NO_SLOT : slots.get(family);
+    int slot = family == member.node ? NO_SLOT : slots.findSlot(family);
     if (slot != NO_SLOT) {
       requireSlot(slot);
     }

@@ -1,7 +1,8 @@
 package keel.core.codec;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongIterator;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -18,8 +19,6 @@ import org.jspecify.annotations.Nullable;
  * has the net steps of all compositions on its nodes. See journal/combined-merge.md.
  */
 public final class CombiningDecoder implements BlockDecoder {
-  private static final int NO_DELTA = -1;
-
   private final List<EncodedComposition> compositions;
   private final SiteTable sites;
   private final @Nullable VersionVector startVersion;
@@ -84,17 +83,20 @@ public final class CombiningDecoder implements BlockDecoder {
     return index;
   }
 
-  /** Finds the deltas of each node. They are numbered consecutively through all buffers. */
+  /**
+   * Finds the deltas of each node. A <i>link</i> has the address of a delta in its upper half. Its
+   * lower half is 0, or 1 plus the index in {@link #earlierLinks} of the node's previous delta.
+   */
   private final class Index {
-    /** By buffer, the number of its first delta; then the number of all deltas. */
-    private final int[] firstDeltas = new int[buffers.length + 1];
+    /** The slabs of all buffers, and the buffer of each. */
+    private final List<byte[]> slabs = new ArrayList<>();
 
-    /** By slot, the latest delta of the node. */
-    private final IntArrayList latestDeltas = new IntArrayList();
+    private final List<DeltaBuffer> slabBuffers = new ArrayList<>();
 
-    /** By delta, the previous one of the same node. */
-    private final int[] previousDeltas;
+    /** By slot, the link to the latest delta of the node. */
+    private final LongArrayList latestLinks;
 
+    private final LongArrayList earlierLinks = new LongArrayList();
     private final BlockOrder order;
     private final DeltaReader reader = new DeltaReader();
 
@@ -102,36 +104,44 @@ public final class CombiningDecoder implements BlockDecoder {
     private long blockSize;
 
     Index() {
+      int deltaCount = 0;
       for (int position = 0; position < buffers.length; position++) {
-        firstDeltas[position + 1] = firstDeltas[position] + buffers[position].nodes.size();
+        deltaCount += buffers[position].nodes.size();
         int blockCount = Math.max(1, compositions.get(position).getBlockCount());
         blockSize = Math.max(blockSize, buffers[position].size / blockCount);
       }
       blockSize = Math.min(blockSize, Composer.BLOCK_SIZE);
-      previousDeltas = new int[firstDeltas[buffers.length]];
-      order = new BlockOrder(previousDeltas.length / 2);
-      for (int position = 0; position < buffers.length; position++) {
-        addDeltas(buffers[position], firstDeltas[position]);
+      order = new BlockOrder(deltaCount);
+      latestLinks = new LongArrayList(deltaCount);
+      for (DeltaBuffer buffer : buffers) {
+        addDeltas(buffer);
+        buffer.discardIndex();
       }
       order.sortNodes();
     }
 
-    private void addDeltas(DeltaBuffer buffer, int firstDelta) {
-      LongIterator parents = buffer.parents.iterator();
+    private void addDeltas(DeltaBuffer buffer) {
+      int firstAddress = slabs.size() << DeltaBuffer.SLAB_SHIFT;
+      slabs.addAll(buffer.slabs);
+      slabBuffers.addAll(Collections.nCopies(buffer.slabs.size(), buffer));
+      var _ = Math.multiplyExact(slabs.size(), 1 << DeltaBuffer.SLAB_SHIFT);
+      int creationCount = 0;
       for (int offset = 0; offset < buffer.nodes.size(); offset++) {
         long node = buffer.nodes.getLong(offset);
         int slot = order.addNode(node);
-        if (slot == latestDeltas.size()) {
-          latestDeltas.add(NO_DELTA);
+        long link = (long) (firstAddress + buffer.addresses.getInt(offset)) << Integer.SIZE;
+        if (slot == latestLinks.size()) {
+          latestLinks.add(link);
+        } else {
+          long previous = latestLinks.set(slot, link | (earlierLinks.size() + 1));
+          if (previous >>> Integer.SIZE >= firstAddress) {
+            throw new MalformedDataException(
+                "composition names node " + sites.unpack(node) + " twice");
+          }
+          earlierLinks.add(previous);
         }
-        int previous = latestDeltas.set(slot, firstDelta + offset);
-        if (previous >= firstDelta) {
-          throw new MalformedDataException(
-              "composition names node " + sites.unpack(node) + " twice");
-        }
-        previousDeltas[firstDelta + offset] = previous;
         if (buffer.creations.get(offset)) {
-          order.addCreation(slot, parents.nextLong());
+          order.addCreation(slot, buffer.parents.getLong(creationCount++));
         }
       }
     }
@@ -148,30 +158,20 @@ public final class CombiningDecoder implements BlockDecoder {
 
     private NodeDelta readNode(int slot) {
       NodeDelta delta = new NodeDelta(order.getNode(slot));
-      int latest = latestDeltas.getInt(slot);
-      int position = buffers.length - 1;
-      for (int number = latest; number != NO_DELTA; number = previousDeltas[number]) {
-        position = findBuffer(number, position);
-        reader.addSteps(buffers[position], number - firstDeltas[position], delta);
+      long latest = latestLinks.getLong(slot);
+      for (long link = latest; ; link = earlierLinks.getLong((int) link - 1)) {
+        int address = (int) (link >>> Integer.SIZE);
+        int slab = address >>> DeltaBuffer.SLAB_SHIFT;
+        int offset = address - (slab << DeltaBuffer.SLAB_SHIFT);
+        reader.addSteps(slabBuffers.get(slab), slabs.get(slab), offset, delta);
+        if ((int) link == 0) {
+          break;
+        }
       }
-      if (previousDeltas[latest] != NO_DELTA) {
+      if ((int) latest != 0) {
         delta.normalize();
       }
       return delta;
-    }
-
-    /** Returns the buffer up to {@code maxPosition} that has the delta {@code number}. */
-    private int findBuffer(int number, int maxPosition) {
-      int low = 0;
-      for (int high = maxPosition; low < high; ) {
-        int middle = (low + high + 1) >>> 1;
-        if (firstDeltas[middle] <= number) {
-          low = middle;
-        } else {
-          high = middle - 1;
-        }
-      }
-      return low;
     }
   }
 }

@@ -5,7 +5,6 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import keel.core.ByteReader;
 import keel.core.ByteWriter;
 import keel.core.composition.CharacterRange;
 import keel.core.composition.NodeDelta;
@@ -30,7 +29,7 @@ final class DeltaBuffer extends EntryEncoder {
   static final int LONG_STRING = 1;
   static final int FIRST_CHARACTER = 2;
 
-  private static final int SLAB_SHIFT = 16;
+  static final int SLAB_SHIFT = 16;
 
   /** By the index of a delta, its node. */
   final LongArrayList nodes = new LongArrayList();
@@ -50,9 +49,9 @@ final class DeltaBuffer extends EntryEncoder {
   long size;
 
   /** By the index of a delta, the index of its slab and its offset there. */
-  private final IntArrayList addresses = new IntArrayList();
+  final IntArrayList addresses = new IntArrayList();
 
-  private final List<byte[]> slabs = new ArrayList<>();
+  final List<byte[]> slabs = new ArrayList<>();
   private final ByteWriter output = new ByteWriter(256);
   private long previousId;
 
@@ -98,11 +97,14 @@ final class DeltaBuffer extends EntryEncoder {
     output.clear();
   }
 
-  /** Positions {@code input} at the delta with {@code index}. */
-  void openDelta(int index, ByteReader input) {
-    int address = addresses.getInt(index);
-    byte[] slab = slabs.get(address >>> SLAB_SHIFT);
-    input.reset(slab, address & ((1 << SLAB_SHIFT) - 1), slab.length);
+  /** Frees the lists that only the building of an index reads. */
+  void discardIndex() {
+    nodes.clear();
+    nodes.trim();
+    addresses.clear();
+    addresses.trim();
+    parents.clear();
+    parents.trim();
   }
 
   private void writeCharacters(NodeDelta delta) {

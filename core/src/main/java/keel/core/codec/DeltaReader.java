@@ -12,10 +12,10 @@ final class DeltaReader extends EntryDecoder {
   private DeltaBuffer buffer = new DeltaBuffer(0);
   private long previousId;
 
-  /** Adds the steps of the delta with {@code index} in {@code source} to {@code delta}. */
-  void addSteps(DeltaBuffer source, int index, NodeDelta delta) {
+  /** Adds the steps at {@code offset} in {@code slab}, one of {@code source}, to {@code delta}. */
+  void addSteps(DeltaBuffer source, byte[] slab, int offset, NodeDelta delta) {
     buffer = source;
-    source.openDelta(index, input);
+    input.reset(slab, offset, slab.length);
     previousId = delta.node;
     clearPreviousKey();
     int flags = input.readByte();

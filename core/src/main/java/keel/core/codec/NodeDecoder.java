@@ -37,6 +37,8 @@ public final class NodeDecoder extends ByteEntryDecoder {
   /** What the latest {@link #readEntries} has read besides its result. */
   private @Nullable Inheritance inheritance;
 
+  private long kindMask;
+
   private long latestId;
   private long otherId;
 
@@ -172,11 +174,12 @@ public final class NodeDecoder extends ByteEntryDecoder {
                     Arrays.stream(
                         new WordChangeDecoder(this, runDecoder).readWordChanges(changeCount, text)))
                 .toArray(Entry[]::new);
+        kindMask |= EntryKind.WORD_CHANGE.getMask();
       }
     } else {
       text = Text.createInitial(characters);
     }
-    Node node = new Node(id, type, childFamily, textFamily, entries, placement, text);
+    Node node = new Node(id, type, childFamily, textFamily, entries, kindMask, placement, text);
     node.setInheritance(inheritance);
     node.isPinned = (flags & NodeEncoder.STATE_MASK) == NodeEncoder.PINNED_STATE;
     node.state = node.isPinned ? NodeState.DELETED : STATES[flags & NodeEncoder.STATE_MASK];
@@ -222,10 +225,14 @@ public final class NodeDecoder extends ByteEntryDecoder {
       entries[0] = initial;
     }
     int ownCount = firstIndex;
+    kindMask = initial == null ? 0 : EntryKind.INITIAL.getMask();
     for (int index = firstIndex; index < entries.length; index++) {
       int tag = readEntryTag();
       entries[index] = readEntry(tag & ~EntryEncoder.IS_INHERITED);
-      ownCount += (tag & EntryEncoder.IS_INHERITED) == 0 ? 1 : 0;
+      if ((tag & EntryEncoder.IS_INHERITED) == 0) {
+        ownCount++;
+        kindMask |= 1L << EntryEncoder.decodeKindOrdinal(tag);
+      }
     }
     if (ownCount == entries.length) {
       inheritance = null;

@@ -2,8 +2,7 @@ package keel.core.document;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -45,8 +44,11 @@ public final class CompositionMerge {
 
   private final BlockDecoder decoder;
 
-  /** Null if {@link #decoder} itself refuses a node that is named twice. */
-  private final @Nullable LongSet namedNodes;
+  /**
+   * A bitmap for each 64 consecutive ids. Null if {@link #decoder} itself refuses a node that is
+   * named twice.
+   */
+  private final @Nullable Long2LongOpenHashMap namedNodes;
 
   /**
    * Advances the fork's version by {@code compositions}, one of the {@link CompositionGroups}.
@@ -71,7 +73,7 @@ public final class CompositionMerge {
         isCombined
             ? new CombiningDecoder(compositions, header.sites, startVersion)
             : new CompositionDecoder(compositions.getFirst(), header.sites, header.version);
-    namedNodes = isCombined ? null : new LongOpenHashSet();
+    namedNodes = isCombined ? null : new Long2LongOpenHashMap();
   }
 
   /** Adds the sites that {@code composition} starts to {@code header}, since a fork cannot. */
@@ -99,7 +101,8 @@ public final class CompositionMerge {
     Block block = new Block();
     decoder.readBlock(block.deltas::add);
     for (NodeDelta delta : block.deltas) {
-      if (namedNodes != null && !namedNodes.add(delta.node)) {
+      long bit = 1L << delta.node;
+      if (namedNodes != null && (namedNodes.addTo(delta.node >>> 6, bit) & bit) != 0) {
         throw new MalformedDataException(
             "composition names node " + header.sites.unpack(delta.node) + " twice");
       }

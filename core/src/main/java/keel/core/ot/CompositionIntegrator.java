@@ -63,8 +63,12 @@ public final class CompositionIntegrator {
     createNodes(deltas);
     boolean isComplete = true;
     for (NodeDelta delta : deltas) {
+      if (delta.isEmpty() && !delta.mayLackRemovals) {
+        continue; // All steps have cancelled, so the record is not read.
+      }
+      Node node;
       try {
-        var _ = nodes.getNode(delta.node);
+        node = nodes.getNode(delta.node);
       } catch (ArchiveUnavailableException e) {
         // A removal does not state the kind of its entry, which may be the last delete marker.
         boolean mayRemoveMarker = delta.mayLackRemovals || !delta.removedEntries.isEmpty();
@@ -75,37 +79,40 @@ public final class CompositionIntegrator {
         isComplete = false;
         continue;
       }
-      applyToNode(delta);
+      applyToNode(node, delta);
     }
     return isComplete;
   }
 
   /** Applies the transformed steps on a node that exists. */
-  private void applyToNode(NodeDelta delta) {
-    long node = delta.node;
-    for (int index = 0; index < delta.removedEntries.size(); index++) {
-      steps.removeEntry(node, delta.removedEntries.getLong(index));
+  private void applyToNode(Node node, NodeDelta delta) {
+    if (!delta.removedEntries.isEmpty()) {
+      steps.removeEntries(node, delta.removedEntries);
     }
     for (int index = 0; index < delta.removedText.size(); index++) {
       CharacterRange range = delta.removedText.get(index);
-      steps.removeText(node, range.siteIndex(), range.offset(), range.length(), range.copy());
+      steps.removeText(node.id, range.siteIndex(), range.offset(), range.length(), range.copy());
     }
     if (delta.insertedText.size() > 1) {
       delta.insertedText.sort(INSERTION_ORDER);
     }
     for (int index = 0; index < delta.insertedText.size(); index++) {
       CharacterRange range = delta.insertedText.get(index);
-      steps.insertText(node, range.key(), range.characters(), range.copy());
+      steps.insertText(node.id, range.key(), range.characters(), range.copy());
     }
-    for (int index = 0; index < delta.insertedEntries.size(); index++) {
-      steps.insertEntry(node, delta.insertedEntries.get(index));
+    if (!delta.insertedEntries.isEmpty()) {
+      steps.insertEntries(node, delta.insertedEntries);
     }
   }
 
   /** Creates each node after the families that it names, which other sites may have created. */
   private void createNodes(List<NodeDelta> deltas) {
+    int creationCount = 0;
+    for (NodeDelta delta : deltas) {
+      creationCount += delta.creation == null ? 0 : 1;
+    }
     Long2ObjectLinkedOpenHashMap<NodeDelta.Creation> remaining =
-        new Long2ObjectLinkedOpenHashMap<>(0);
+        new Long2ObjectLinkedOpenHashMap<>(creationCount);
     for (NodeDelta delta : deltas) {
       if (delta.creation != null) {
         remaining.put(delta.node, delta.creation);

@@ -1,6 +1,8 @@
 package keel.core.ot;
 
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Consumer;
 import keel.core.MalformedDataException;
 import keel.core.state.Entry;
@@ -12,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Transforms and applies steps on the entries of one node; see {@link IndexedIntegrator}. */
 final class EntryIntegrator {
+  private static final int MAX_INSERTION_SORT_COUNT = 32;
+
   private final EntryOrder order;
   private final @Nullable Consumer<Step> observer;
 
@@ -21,16 +25,67 @@ final class EntryIntegrator {
   }
 
   void insertEntry(Node node, Entry entry) {
-    EntryKind kind = Entry.getKind(entry);
+    int index = findInsertionIndex(node, entry, Entry.getKind(entry));
+    node.insertEntry(index, entry);
+    reportStep(true, node, index, entry);
+  }
+
+  /**
+   * Inserts entries with distinct ids, and copies the node's array once. Sorts {@code added}, and
+   * returns the kind of each.
+   */
+  EntryKind[] insertEntries(Node node, List<Entry> added) {
+    int count = added.size();
+    if (count > MAX_INSERTION_SORT_COUNT) {
+      added.sort(order);
+    }
+    EntryKind[] kinds = new EntryKind[count];
+    int[] indexes = new int[count];
+    for (int sortedCount = 0; sortedCount < count; sortedCount++) {
+      Entry entry = added.get(sortedCount);
+      EntryKind kind = Entry.getKind(entry);
+      int index = findInsertionIndex(node, entry, kind);
+      int rank = sortedCount;
+      for (; rank > 0; rank--) {
+        int difference = kinds[rank - 1].ordinal() - kind.ordinal();
+        difference = difference != 0 ? difference : indexes[rank - 1] - index;
+        if (difference < 0 || (difference == 0 && order.compare(added.get(rank - 1), entry) < 0)) {
+          break;
+        }
+        added.set(rank, added.get(rank - 1));
+        kinds[rank] = kinds[rank - 1];
+        indexes[rank] = indexes[rank - 1];
+      }
+      added.set(rank, entry);
+      kinds[rank] = kind;
+      indexes[rank] = index;
+    }
+    Entry[] present = node.getEntries();
+    Entry[] result = new Entry[present.length + count];
+    long addedMask = 0;
+    int start = 0;
+    for (int rank = 0; rank < count; rank++) {
+      int index = indexes[rank];
+      if (index > start) {
+        System.arraycopy(present, start, result, start + rank, index - start);
+      }
+      start = index;
+      result[index + rank] = added.get(rank);
+      addedMask |= kinds[rank].getMask();
+      reportStep(true, node, index + rank, result[index + rank]);
+    }
+    System.arraycopy(present, start, result, start + count, present.length - start);
+    node.extendEntries(result, addedMask);
+    return kinds;
+  }
+
+  private int findInsertionIndex(Node node, Entry entry, EntryKind kind) {
     int index = ~searchEntries(node, entry, kind);
     if (index < 0 || kind == EntryKind.INITIAL) {
       throw new MalformedDataException(
           "entry " + order.sites().unpack(entry.id()) + " duplicates another");
     }
-    node.insertEntry(index, entry);
-    if (observer != null) {
-      observer.accept(new Step(true, node.id, index, entry));
-    }
+    return index;
   }
 
   /** Returns the index of {@code entry}, or the complement of the index that it would get. */
@@ -44,17 +99,37 @@ final class EntryIntegrator {
   }
 
   /**
-   * Removes the entry {@code entryId} if its kind is in {@code kindMask}, and returns that kind.
-   * Returns null for a no-op, as when a concurrent edit has removed the entry.
+   * Removes the entries {@code entryIds}, copies the node's array once, and returns those entries.
+   * An id is a no-op if a concurrent edit has removed its entry.
    */
-  @Nullable EntryKind removeEntry(Node node, long entryId, long kindMask) {
-    int index = order.findEntry(node, entryId);
-    if (index < 0 || (node.getKind(index).getMask() & kindMask) == 0) {
-      return null;
+  Entry[] removeEntries(Node node, LongList entryIds) {
+    int[] indexes = new int[entryIds.size()];
+    for (int position = 0; position < indexes.length; position++) {
+      indexes[position] = order.findEntry(node, entryIds.getLong(position));
     }
+    if (indexes.length > 1) {
+      Arrays.sort(indexes);
+    }
+    int count = 0;
+    for (int index : indexes) {
+      if (index >= 0 && (count == 0 || indexes[count - 1] != index)) {
+        indexes[count++] = index;
+      }
+    }
+    Entry[] removed = new Entry[count];
+    for (int rank = 0; rank < count; rank++) {
+      removed[rank] = node.getEntries()[indexes[rank]];
+      reportStep(false, node, indexes[rank] - rank, removed[rank]);
+    }
+    if (count > 0) {
+      node.removeEntries(indexes, count);
+    }
+    return removed;
+  }
+
+  private void reportStep(boolean isInsert, Node node, int index, Entry entry) {
     if (observer != null) {
-      observer.accept(new Step(false, node.id, index, node.getEntries()[index]));
+      observer.accept(new Step(isInsert, node.id, index, entry));
     }
-    return node.removeEntry(index);
   }
 }

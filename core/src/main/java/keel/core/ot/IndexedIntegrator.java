@@ -1,5 +1,7 @@
 package keel.core.ot;
 
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.List;
 import java.util.function.Consumer;
 import keel.core.MalformedDataException;
 import keel.core.state.Entry;
@@ -64,6 +66,7 @@ public final class IndexedIntegrator implements StepSink {
             childFamily,
             textFamily,
             new Entry[] {initial},
+            EntryKind.INITIAL.getMask(),
             initial,
             Text.createInitial(text));
     if (!nodes.addNode(node)) {
@@ -79,14 +82,21 @@ public final class IndexedIntegrator implements StepSink {
   @Override
   public void insertEntry(long nodeId, Entry entry) {
     Node node = touchNode(nodeId);
-    EntryKind kind = entry.kind();
-    if (entry instanceof Entry.Placement placement && kind == EntryKind.TARGET) {
-      checkFamily(placement);
-    } else if (entry instanceof Entry.Join join) {
-      prepareJoin(node, join);
-    }
+    checkReferences(node, entry);
     entries.insertEntry(node, entry);
-    tree.onEntryInserted(node, kind, entry.id());
+    tree.onEntryInserted(node, entry.kind(), entry.id());
+  }
+
+  /** As {@link #insertEntry} for each of {@code added}, whose ids differ. It reorders them. */
+  void insertEntries(Node node, List<Entry> added) {
+    nodes.touch(node);
+    for (int index = 0; index < added.size(); index++) {
+      checkReferences(node, added.get(index));
+    }
+    EntryKind[] kinds = entries.insertEntries(node, added);
+    for (int index = 0; index < kinds.length; index++) {
+      tree.onEntryInserted(node, kinds[index], Entry.getId(added.get(index)));
+    }
   }
 
   @Override
@@ -96,15 +106,25 @@ public final class IndexedIntegrator implements StepSink {
 
   /** As {@link #removeEntry}; returns the kind of the entry, or null for a no-op. */
   public @Nullable EntryKind removeAnyEntry(long nodeId, long entryId) {
-    Node node = touchNode(nodeId);
-    EntryKind kind = entries.removeEntry(node, entryId, EntryKind.ALL_MASK);
-    if (kind == EntryKind.INITIAL) {
-      throw new MalformedDataException(
-          "entry " + sites.unpack(entryId) + " of kind " + kind + " cannot be removed");
-    } else if (kind != null) {
-      tree.onEntryRemoved(node, kind, entryId);
+    Entry[] removed = removeEntries(nodes.getNode(nodeId), LongList.of(entryId));
+    return removed.length == 0 ? null : removed[0].kind();
+  }
+
+  /**
+   * As {@link #removeEntry} for each of {@code entryIds}. Returns the entries that were present.
+   */
+  Entry[] removeEntries(Node node, LongList entryIds) {
+    nodes.touch(node);
+    Entry[] removed = entries.removeEntries(node, entryIds);
+    for (Entry entry : removed) {
+      EntryKind kind = Entry.getKind(entry);
+      if (kind == EntryKind.INITIAL) {
+        throw new MalformedDataException(
+            "entry " + sites.unpack(entry.id()) + " of kind " + kind + " cannot be removed");
+      }
+      tree.onEntryRemoved(node, kind, Entry.getId(entry));
     }
-    return kind;
+    return removed;
   }
 
   @Override
@@ -117,6 +137,14 @@ public final class IndexedIntegrator implements StepSink {
   @Override
   public void removeText(long familyId, int siteIndex, int offset, int length, long copy) {
     characters.removeText(touchNode(familyId), siteIndex, offset, length, copy);
+  }
+
+  private void checkReferences(Node node, Entry entry) {
+    if (entry instanceof Entry.Placement placement && placement.kind() == EntryKind.TARGET) {
+      checkFamily(placement);
+    } else if (entry instanceof Entry.Join join) {
+      prepareJoin(node, join);
+    }
   }
 
   /** Touches the member, whose record is not archived from now on. */

@@ -43,8 +43,6 @@ public enum EntryKind {
   /** A mask has one bit for each kind and one for their end. A stored tag has 6 ordinal bits. */
   public static final int MAX_KIND_COUNT = Long.SIZE - 1;
 
-  public static final long ALL_MASK = -1;
-
   /** The kinds whose steps read and change nothing but their own node. */
   public static final long CONTENT_MASK =
       LABEL.getMask()

@@ -22,6 +22,9 @@ public final class Node {
 
   private static final int MAX_UNCACHED_BOUNDARY_COUNT = 8;
 
+  private static final long BOUNDARY_MASK =
+      EntryKind.CHILD_BOUNDARY.getMask() | EntryKind.TEXT_BOUNDARY.getMask();
+
   private static final long[] NO_CHILDREN = {};
   private static final int[][] NO_KEYS = {};
 
@@ -130,14 +133,25 @@ public final class Node {
       Entry[] entries,
       Entry.Placement placement,
       Text text) {
+    this(id, type, childFamily, textFamily, entries, computeKindMask(entries), placement, text);
+  }
+
+  /** {@code kindMask} has the {@link EntryKind#getMask mask} of each of {@code entries}. */
+  public Node(
+      long id,
+      String type,
+      long childFamily,
+      long textFamily,
+      Entry[] entries,
+      long kindMask,
+      Entry.Placement placement,
+      Text text) {
     this.id = id;
     this.type = type;
     this.childFamily = childFamily;
     this.textFamily = textFamily;
     this.entries = entries;
-    for (int index = 0; index < entries.length; index++) {
-      kindMask |= 1L << getKindAt(index);
-    }
+    this.kindMask = kindMask;
     this.placement = placement;
     this.text = text;
   }
@@ -235,7 +249,7 @@ public final class Node {
 
   /** Returns the kind of the entry at {@code index}. */
   public EntryKind getKind(int index) {
-    return EntryKind.fromOrdinal(getKindAt(index));
+    return Entry.getKind(entries[index]);
   }
 
   public boolean hasKind(EntryKind kind) {
@@ -265,35 +279,60 @@ public final class Node {
     System.arraycopy(entries, 0, result, 0, index);
     result[index] = entry;
     System.arraycopy(entries, index, result, index + 1, entries.length - index);
-    entries = result;
-    kindMask |= 1L << getKindAt(index);
-    discardDerivedLists(getKind(index));
+    extendEntries(result, Entry.getKind(entry).getMask());
   }
 
   /** Removes the entry at {@code index} and returns its kind. */
   public EntryKind removeEntry(int index) {
-    int kind = getKindAt(index);
-    Entry[] result = new Entry[entries.length - 1];
-    System.arraycopy(entries, 0, result, 0, index);
-    System.arraycopy(entries, index + 1, result, index, result.length - index);
-    entries = result;
-    if ((index == 0 || getKindAt(index - 1) != kind)
-        && (index == result.length || getKindAt(index) != kind)) {
-      kindMask &= ~(1L << kind);
-    }
-    discardDerivedLists(EntryKind.fromOrdinal(kind));
-    return EntryKind.fromOrdinal(kind);
+    EntryKind kind = getKind(index);
+    removeEntries(new int[] {index}, 1);
+    return kind;
   }
 
-  private void discardDerivedLists(EntryKind changedKind) {
+  /** Switches to {@code result}: the present entries, and more of the kinds {@code addedMask}. */
+  public void extendEntries(Entry[] result, long addedMask) {
+    entries = result;
+    kindMask |= addedMask;
+    discardDerivedLists(addedMask);
+  }
+
+  /** Removes the entries at the first {@code count} of {@code indexes}, which strictly ascend. */
+  public void removeEntries(int[] indexes, int count) {
+    Entry[] previous = entries;
+    entries = new Entry[previous.length - count];
+    for (int part = 0, start = 0; part <= count; part++) {
+      int end = part < count ? indexes[part] : previous.length;
+      System.arraycopy(previous, start, entries, start - part, end - start);
+      start = end + 1;
+    }
+    for (int part = 0; part < count; part++) {
+      int kind = Entry.getKind(previous[indexes[part]]).ordinal();
+      int gap = indexes[part] - part;
+      if ((gap == 0 || getKindAt(gap - 1) != kind)
+          && (gap == entries.length || getKindAt(gap) != kind)) {
+        kindMask &= ~(1L << kind);
+      }
+      discardDerivedLists(1L << kind);
+    }
+  }
+
+  private void discardDerivedLists(long changedMask) {
     mergedEntries = null;
-    if (changedKind == EntryKind.JOIN || changedKind.isBoundary()) {
+    if ((changedMask & (BOUNDARY_MASK | EntryKind.JOIN.getMask())) != 0) {
       joinIndex = null;
     }
-    if (changedKind.isBoundary()) {
+    if ((changedMask & BOUNDARY_MASK) != 0) {
       childBoundaries = null;
       textBoundaries = null;
     }
+  }
+
+  private static long computeKindMask(Entry[] entries) {
+    long mask = 0;
+    for (Entry entry : entries) {
+      mask |= Entry.getKind(entry).getMask();
+    }
+    return mask;
   }
 
   /** Returns the index of the entry {@code entryId}, or -1. */
@@ -367,12 +406,16 @@ public final class Node {
   /** As {@link #getList}, with the inherited entries. */
   @SuppressWarnings("unchecked")
   public <E extends Entry.Ranged> List<E> getEffectiveList(EntryKind kind) {
-    return inheritance == null
-        ? getList(kind)
-        : Arrays.stream(getEffectiveEntries())
-            .filter(entry -> entry.kind() == kind)
-            .map(entry -> (E) entry)
-            .toList();
+    if (inheritance == null) {
+      return getList(kind);
+    }
+    List<E> list = new ArrayList<>(0);
+    for (Entry entry : getEffectiveEntries()) {
+      if (Entry.getKind(entry) == kind) {
+        list.add((E) entry);
+      }
+    }
+    return list;
   }
 
   /** Returns the labels or attribute values that are not retracted, by name and latest first. */
@@ -420,9 +463,16 @@ public final class Node {
 
   /** Returns whether {@code marker} is weak, and a keep marker of this node overrides it. */
   private boolean overrides(Entry.DeleteMarker marker) {
-    return marker.isWeak()
-        && this.<Entry.KeepMarker>getList(EntryKind.KEEP).stream()
-            .anyMatch(keep -> keep.overridesMarker(marker, id));
+    if (marker.isWeak() && hasKind(EntryKind.KEEP)) {
+      for (int index = getStart(EntryKind.KEEP);
+          index < entries.length && entries[index] instanceof Entry.KeepMarker keep;
+          index++) {
+        if (keep.overridesMarker(marker, id)) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private List<Entry.DeleteMarker> selectDeleteMarkers(boolean isOverridden) {
@@ -437,7 +487,8 @@ public final class Node {
     return markers;
   }
 
-  private boolean mayHaveDeleteMarker() {
+  /** Returns false only if the node has no delete marker, in effect or not, own or inherited. */
+  public boolean mayHaveDeleteMarker() {
     return inheritance != null || hasKind(EntryKind.DELETE);
   }
 

@@ -32,7 +32,10 @@ public final class NodeTable extends NodeSource {
   public final PendingStates pendingStates;
 
   private final NodeBacking backing;
-  private final Long2ObjectOpenHashMap<Node> cache = new Long2ObjectOpenHashMap<>();
+
+  /** It never shrinks below its initial capacity, which holds the nodes of a block. */
+  private final Long2ObjectOpenHashMap<Node> cache = new Long2ObjectOpenHashMap<>(512, 0.5f);
+
   private ArrayDeque<Node> probationQueue = new ArrayDeque<>();
 
   /** Ancestors and large nodes that were needed soon after eviction. */

@@ -26,7 +26,13 @@ public record Deletion(Node node, List<Entry.DeleteMarker> markers) {
   }
 
   public Deletion selectMarkers(Predicate<Entry.DeleteMarker> filter) {
-    return new Deletion(node, markers.stream().filter(filter).toList());
+    List<Entry.DeleteMarker> selected = new ArrayList<>(markers.size());
+    for (int index = 0; index < markers.size(); index++) {
+      if (filter.test(markers.get(index))) {
+        selected.add(markers.get(index));
+      }
+    }
+    return new Deletion(node, selected);
   }
 
   public boolean hasMarker(long markerId) {

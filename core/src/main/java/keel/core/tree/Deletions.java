@@ -66,8 +66,9 @@ public final class Deletions {
         reaching.add(observing);
       }
     }
-    if (hasMarker && Deletion.of(node).isInEffect()) {
-      reaching.add(Deletion.of(node));
+    Deletion own = hasMarker ? Deletion.of(node) : null;
+    if (own != null && own.isInEffect()) {
+      reaching.add(own);
     }
     return reaching.toArray(NONE);
   }

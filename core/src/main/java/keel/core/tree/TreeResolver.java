@@ -76,6 +76,9 @@ public final class TreeResolver {
     if (node.id == summary.rootId) {
       throw new MalformedDataException("the root cannot have an entry of kind " + kind);
     }
+    if (kind == EntryKind.KEEP && !node.mayHaveDeleteMarker()) {
+      return; // It overrides nothing, and a marker that arrives later is reported itself.
+    }
     parts.onListChanged(node, kind);
     if (!kind.isBoundary()) {
       addPending(node);

@@ -69,12 +69,21 @@ public final class LiveBlock {
     return LittleEndian.getInt(block, 0);
   }
 
-  static long[] readKeys(byte[] block) {
-    long[] keys = new long[getRecordCount(block)];
-    for (int index = 0; index < keys.length; index++) {
-      keys[index] = getKey(block, index);
+  /** Returns the index of the record with {@code key}, or the complement of that of the next. */
+  static int searchKeys(byte[] block, long key) {
+    int low = 0;
+    for (int high = getRecordCount(block); low < high; ) {
+      int middle = (low + high) >>> 1;
+      long middleKey = getKey(block, middle);
+      if (middleKey == key) {
+        return middle;
+      } else if (middleKey < key) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
     }
-    return keys;
+    return ~low;
   }
 
   /** Reports the keys of the block that begins at {@code start} of {@code bytes}. */
@@ -157,7 +166,7 @@ public final class LiveBlock {
     return body;
   }
 
-  private static long getKey(byte[] block, int index) {
+  static long getKey(byte[] block, int index) {
     return LittleEndian.getLong(block, Integer.BYTES + index * SLOT_BYTES);
   }
 

@@ -77,20 +77,29 @@ public final class LiveTable extends RecordTable {
 
   @Override
   byte @Nullable [] searchBlock(int blockIndex, long key) {
+    return searchSlots(lookUpBlock(blockIndex), blockIndex, key);
+  }
+
+  /**
+   * Returns a checked copy of a block at the start of {@code buffer}, or of a larger array. A block
+   * that {@code isSequential} is never read from the mapping, so a scan makes no page resident.
+   */
+  byte[] copyBlock(int blockIndex, byte[] buffer, boolean isSequential) {
+    ByteBuffer source = isSequential ? reader.readBlock(blockIndex) : lookUpBlock(blockIndex);
+    byte[] block = reserveBlock(blockIndex, buffer);
+    source.get(0, block, 0, source.limit());
+    return block;
+  }
+
+  /** Returns a checked block that is valid until this thread's next read. */
+  private ByteBuffer lookUpBlock(int blockIndex) {
     if (reader.admitLookup() || !isReadable[blockIndex]) {
       ByteBuffer block = reader.readBlock(blockIndex);
       isReadable[blockIndex] = true;
-      return searchSlots(block, blockIndex, key);
+      return block;
     }
     hasResidentPages = true;
-    return searchSlots(reader.copyMappedBlock(blockIndex), blockIndex, key);
-  }
-
-  /** Returns a checked copy of a block at the start of {@code buffer}, or of a larger array. */
-  byte[] copyBlock(int blockIndex, byte[] buffer) {
-    byte[] block = reserveBlock(blockIndex, buffer);
-    readBlock(blockIndex, block);
-    return block;
+    return reader.copyMappedBlock(blockIndex);
   }
 
   private byte @Nullable [] searchSlots(ByteBuffer block, int blockIndex, long key) {

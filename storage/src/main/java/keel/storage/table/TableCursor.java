@@ -1,18 +1,20 @@
 package keel.storage.table;
 
-import java.util.Arrays;
 import keel.core.ByteReader;
 import keel.core.RecordCursor;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the records of a {@link TableStore} for a walk. For each live table it keeps a checked copy
- * of the block that the walk is in, so that most lookups search nothing and copy nothing. Used by
- * one thread.
+ * Reads the records of a {@link TableStore} for a walk or a merge. For each live table it keeps
+ * checked copies of the latest blocks, so that a lookup of a neighbour, a parent or a sibling reads
+ * and copies nothing. Used by one thread.
  */
 final class TableCursor implements RecordCursor {
-  /** Copying a block costs about as much as this many separate lookups. */
-  private static final int MIN_LOOKUP_COUNT = 4;
+  /** The blocks that are kept of each table; a power of 2. */
+  private static final int SLOT_COUNT = 16;
+
+  /** The first lookups in a table keep no block, so that a short walk allocates none. */
+  private static final int UNCACHED_LOOKUP_COUNT = 16;
 
   private final TableStore store;
   private final Window[] windows;
@@ -40,58 +42,63 @@ final class TableCursor implements RecordCursor {
     return record == null ? null : new ByteReader(record);
   }
 
-  /** A range of keys of one table: a block and the gaps on both sides of it. */
+  /** The kept blocks of one table. The low bits of a block's index are its slot. */
   private static final class Window {
     private final LiveTable table;
-    private byte[] block = {};
-    private long[] keys = {};
+    private final byte[][] blocks = new byte[SLOT_COUNT][];
+
+    /** By slot, the index of its block plus 1, or 0. */
+    private final int[] blockNumbers = new int[SLOT_COUNT];
+
+    private int uncachedCount;
+
+    /** The kept block of the latest lookup, or -1. */
     private int blockIndex = -1;
 
-    /** The window has the keys between these two, both exclusive. */
-    private long lowerKey;
-
-    private long upperKey;
-
-    /** The number of {@link #keys} up to that of the latest lookup. */
-    private int position;
-
-    private int missedBlockIndex = -1;
-    private int missCount;
+    // The table has no key between these two, both exclusive.
+    private long gapStart;
+    private long gapEnd;
 
     Window(LiveTable table) {
       this.table = table;
     }
 
     @Nullable ByteReader openRecord(long key) {
-      if (key <= lowerKey || key >= upperKey) {
+      if (key > gapStart && key < gapEnd) {
+        return null;
+      }
+      if (blockIndex < 0 || key < table.firstKeys[blockIndex] || key > table.lastKeys[blockIndex]) {
         int index = table.findBlock(key);
         if (index < 0) {
           return null;
         }
-        missCount = index == missedBlockIndex ? missCount + 1 : 1;
-        missedBlockIndex = index;
-        if (missCount < MIN_LOOKUP_COUNT && (blockIndex < 0 || index != blockIndex + 1)) {
+        if (uncachedCount < UNCACHED_LOOKUP_COUNT) {
+          uncachedCount++;
           return wrapRecord(table.searchBlock(index, key));
         }
         moveTo(index);
       }
-      boolean isBeforeNext = position == keys.length || key < keys[position];
-      if (isBeforeNext && (position == 0 || key > keys[position - 1])) {
-        return null;
+      byte[] block = blocks[blockIndex & (SLOT_COUNT - 1)];
+      int position = LiveBlock.searchKeys(block, key);
+      if (position >= 0) {
+        return LiveBlock.openRecord(block, position);
       }
-      int slot = !isBeforeNext && key == keys[position] ? position : Arrays.binarySearch(keys, key);
-      position = slot < 0 ? ~slot : slot + 1;
-      return slot < 0 ? null : LiveBlock.openRecord(block, slot);
+      gapStart = LiveBlock.getKey(block, ~position - 1);
+      gapEnd = LiveBlock.getKey(block, ~position);
+      return null;
     }
 
     private void moveTo(int index) {
-      upperKey = 0; // The window stays empty if the block is damaged.
-      block = table.copyBlock(index, block);
-      keys = LiveBlock.readKeys(block);
+      int slot = index & (SLOT_COUNT - 1);
+      if (blockNumbers[slot] != index + 1) {
+        boolean isSequential = index > 0 && blockNumbers[(index - 1) & (SLOT_COUNT - 1)] == index;
+        blockIndex = -1;
+        blockNumbers[slot] = 0; // The slot stays empty if the block is damaged.
+        byte[] buffer = blocks[slot] == null ? new byte[0] : blocks[slot];
+        blocks[slot] = table.copyBlock(index, buffer, isSequential);
+        blockNumbers[slot] = index + 1;
+      }
       blockIndex = index;
-      position = 0;
-      lowerKey = index == 0 ? Long.MIN_VALUE : table.lastKeys[index - 1];
-      upperKey = index + 1 == table.firstKeys.length ? Long.MAX_VALUE : table.firstKeys[index + 1];
     }
   }
 }
