@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import org.assertj.core.util.introspection.FieldSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -104,6 +105,24 @@ class ReviewApiTest {
         .assertError(409, "stale_base", part);
     first.sendPost(path, request.formatted(creation.asText(), version + ",+" + typing)).getJson();
     assertThat(first.getNode(node).get("text").asText()).isEqualTo("Close it. Drain it.");
+  }
+
+  @Test
+  void plannedEditsAddNoReplicaListener() throws Exception {
+    String node = first.insertNode("root", "{'type':'para','text':'Check the pump'}").getFirst();
+    JsonNode creation = first.sendGet("/nodes/" + node + "/history").getJson().at("/items/0/edit");
+    int expectedCount = countReplicaListeners();
+
+    JsonNode receipt = first.sendPost("/replacements", "{'find':'pump','replace':'fan'}").getJson();
+    first.sendPost("/edits/" + receipt.get("edit").asText() + "/revert", "").getJson();
+    first.applyEdit("{'op':'text','node':'%s','offset':0,'insert':'Stop. '}", node);
+    first.sendPost("/nodes/" + node + "/revert", "{'edit':" + creation + "}").getJson();
+
+    assertThat(countReplicaListeners()).isEqualTo(expectedCount);
+  }
+
+  private int countReplicaListeners() {
+    return FieldSupport.extraction().fieldValue("replica.listeners", List.class, first.peer).size();
   }
 
   @Test

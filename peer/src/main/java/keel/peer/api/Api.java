@@ -66,7 +66,7 @@ public final class Api {
         "/import/file", Role.AUTHOR, withRetry.apply(fileImports), fileImports::repeatReply);
     router.addRoute(GET, "/import", withRetry.apply(imports::checkTarget));
     router.addRoute(GET, "/status", new StatusResource(context));
-    RecoveryResource recovery = new RecoveryResource(context);
+    RecoveryResource recovery = new RecoveryResource(context, submissions);
     router.addRoute(GET, "/memory", withRetry.apply(recovery::listMemoryArea));
     router.addRoute(GET, "/nodes/{id}/history", withRetry.apply(recovery::listVersions));
     editRouter.addRoute(

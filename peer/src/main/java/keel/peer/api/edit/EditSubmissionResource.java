@@ -36,6 +36,7 @@ public final class EditSubmissionResource implements Handler {
   private final ApiContext context;
   private long appliedEditCount;
 
+  /** Adds a listener that lives as long as the replica, so no request may create an instance. */
   public EditSubmissionResource(ApiContext context) {
     this.context = context;
     context

@@ -42,9 +42,11 @@ public final class RecoveryResource {
       Id edit, String author, Set<Field> fields, Operation.@Nullable Base base) {}
 
   private final ApiContext context;
+  private final EditSubmissionResource submissions;
 
-  public RecoveryResource(ApiContext context) {
+  public RecoveryResource(ApiContext context, EditSubmissionResource submissions) {
     this.context = context;
+    this.submissions = submissions;
   }
 
   public void listMemoryArea(Exchange exchange) {
@@ -77,7 +79,7 @@ public final class RecoveryResource {
         .forEach(document::getRevision);
     String revision = document.getRevision(node);
     RecoveryPages pages = createPages();
-    new EditSubmissionResource(context)
+    submissions
         .submitPlannedEdit(
             exchange,
             request.author(),

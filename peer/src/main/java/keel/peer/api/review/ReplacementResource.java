@@ -76,17 +76,19 @@ final class ReplacementResource {
 
   private final ApiContext context;
   private final PresentationQueries queries;
+  private final EditSubmissionResource submissions;
 
-  ReplacementResource(ApiContext context, PresentationQueries queries) {
+  ReplacementResource(ApiContext context, PresentationQueries queries, EditSubmissionResource submissions) {
     this.context = context;
     this.queries = queries;
+    this.submissions = submissions;
   }
 
   /** {@code POST /replacements}. The edit searches each node again, as it may change meanwhile. */
   void replaceText(Exchange exchange) throws IOException {
     Request request = parseRequest(exchange);
     StoredHistory history = StoredHistory.open(context.replica());
-    new EditSubmissionResource(context)
+    submissions
         .submitPlannedEdit(exchange, request.author, false, () -> planOperations(request, history));
   }
 

@@ -46,17 +46,19 @@ final class RevertResource {
 
   private final ApiContext context;
   private final PresentationQueries queries;
+  private final EditSubmissionResource submissions;
 
-  RevertResource(ApiContext context, PresentationQueries queries) {
+  RevertResource(ApiContext context, PresentationQueries queries, EditSubmissionResource submissions) {
     this.context = context;
     this.queries = queries;
+    this.submissions = submissions;
   }
 
   /** {@code POST /edits/{id}/revert} and {@code POST /reverts}. */
   void revertEdits(Exchange exchange) throws IOException {
     Request request = parseRequest(exchange);
     StoredHistory history = StoredHistory.open(context.replica());
-    new EditSubmissionResource(context)
+    submissions
         .submitPlannedEdit(
             exchange,
             request.author,

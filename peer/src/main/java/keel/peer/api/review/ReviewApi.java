@@ -38,7 +38,7 @@ public final class ReviewApi {
     router.addRoute(GET, "/edits", withRetry.apply(new EditListResource(context, queries)));
     router.addRoute(GET, "/nodes/{id}/size", withRetry.apply(new SubtreeSizeResource(context)));
     EditSubmissionResource submissions = new EditSubmissionResource(context);
-    RevertResource reverts = new RevertResource(context, queries);
+    RevertResource reverts = new RevertResource(context, queries, submissions);
     editRouter.addRoute(
         "/edits/{id}/revert",
         Role.AUTHOR,
@@ -50,7 +50,7 @@ public final class ReviewApi {
         withRetry.apply(reverts::revertEdits),
         (exchange, first) -> submissions.sendReceipt(exchange, first, /* listsSkipped= */ true));
     router.addRoute(POST, "/reverts/preview", withRetry.apply(reverts::previewRevert));
-    ReplacementResource replacements = new ReplacementResource(context, queries);
+    ReplacementResource replacements = new ReplacementResource(context, queries, submissions);
     editRouter.addRoute(
         "/replacements",
         Role.AUTHOR,
