@@ -11,21 +11,48 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import keel.formats.json.JsonReader;
 import keel.peer.Endpoint;
 import keel.peer.Manuals;
 import keel.peer.Peer;
 import keel.peer.PeerOptions;
+import keel.storage.CompositionPolicy;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The workload from which the build records the JVM's ahead-of-time cache: two peers on loopback
- * join, edit apart, merge and restart. Classes that it does not load still work, but load from the
- * jars. See journal/jvm-start.md.
+ * The workload from which the build records the JVM's ahead-of-time cache: peers on loopback join,
+ * edit apart, merge and restart. Classes that it does not load still work, but load from the jars,
+ * and methods that it does not run are compiled with the slow profiling code. See
+ * journal/jvm-start.md and journal/jvm-profiles.md.
  */
 final class TrainingRun {
-  private static final Duration TIMEOUT = Duration.ofSeconds(60);
-  private static final int SECTION_COUNT = 200;
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+  private static final int SECTION_COUNT = 100;
+  private static final int CLIENT_COUNT = 16;
+
+  /** Edits that span less time are sent as they are, and not as a composition. */
+  private static final Duration BACKLOG_DURATION =
+      Duration.ofMillis(CompositionPolicy.DEFAULT.minBacklogMillis());
+
+  private static final List<String> READ_PATHS =
+      List.of(
+          "/nodes/root",
+          "/memory",
+          "/conflicts/count?exact=true",
+          "/conflicts?limit=20",
+          "/pages/root",
+          "/search?q=pump+oil",
+          "/version",
+          "/status");
 
   /** Operations on a section (1), its first paragraph (2) and its last paragraph (3). */
   private static final List<String> OPERATIONS =
@@ -56,6 +83,10 @@ final class TrainingRun {
       {"op":"insert","parent":"root","node":{"type":"section","children":[
         {"type":"para","text":"At 50 Nm"},{"type":"para","text":"At 20 °C"}]}}""";
 
+  private interface IndexedTask<T> {
+    T call(int index) throws IOException;
+  }
+
   private TrainingRun() {}
 
   /** The only argument is an empty directory. */
@@ -70,19 +101,21 @@ final class TrainingRun {
   }
 
   private static void runWorkload(Path directory) throws IOException, InterruptedException {
-    Path firstData = directory.resolve("first");
-    Path secondData = directory.resolve("second");
+    Path firstData = directory.resolve("0");
+    Path secondData = directory.resolve("1");
     Manuals.createManual(firstData, SampleManual.readManual());
     try (Peer first = startPeer(firstData, null)) {
       String invitation;
       try (InputStream body = sendRequest(first.getEndpoint(), "GET", "/invitation", null)) {
         invitation = PeerQuery.readStringField(body, "invitation");
       }
-      try (Peer second = startPeer(secondData, invitation)) {
-        mergeEdits(first.getEndpoint(), second.getEndpoint());
+      try (Peer second = startPeer(secondData, invitation);
+          Peer third = startPeer(directory.resolve("2"), invitation);
+          Peer fourth = startPeer(directory.resolve("3"), invitation)) {
+        mergeEdits(Stream.of(first, second, third, fourth).map(Peer::getEndpoint).toList());
       }
       try (Peer second = startPeer(secondData, invitation)) {
-        mergeEdits(second.getEndpoint(), first.getEndpoint());
+        mergeEdits(List.of(second.getEndpoint(), first.getEndpoint()));
         runQueries(secondData);
       }
     }
@@ -104,52 +137,122 @@ final class TrainingRun {
         new PeerOptions(dataDirectory, freePort, null, freePort, invitation, List.of(), false));
   }
 
-  /** Edits the same sections on both peers while they are apart, then merges. */
-  private static void mergeEdits(Endpoint online, Endpoint offline) throws IOException {
-    List<List<String>> sections = insertSections(online, offline);
-    sendRequest(offline, "PUT", "/network", "{\"online\":false}").close();
-    String onlineEditId = editSections(online, sections);
-    String offlineEditId = editSections(offline, sections.reversed());
-    sendRequest(offline, "PUT", "/network", "{\"online\":true}").close();
-    awaitEdit(offline, onlineEditId);
-    awaitEdit(online, offlineEditId);
-    for (String path :
-        List.of("/nodes/root", "/memory", "/conflicts", "/pages/root", "/search?q=pump+oil")) {
-      sendRequest(online, "GET", path, null).close();
+  /**
+   * Edits the same sections on all peers while they are apart. They return one at a time, so the
+   * last receives several compositions in a row.
+   */
+  private static void mergeEdits(List<Endpoint> peers) throws IOException, InterruptedException {
+    for (Endpoint peer : peers) {
+      subscribeToEvents(peer);
+    }
+    List<List<String>> sections =
+        callInParallel(
+            SECTION_COUNT, index -> insertSection(peers.get(index % peers.size()), index));
+    synchronizePeers(peers);
+    for (Endpoint peer : peers.subList(1, peers.size())) {
+      sendRequest(peer, "PUT", "/network", "{\"online\":false}").close();
+    }
+    for (Endpoint peer : peers) {
+      saveEdit(peer, INSERT_OPERATION);
+    }
+    long backlogNanos = System.nanoTime() + BACKLOG_DURATION.toNanos();
+    var _ =
+        callInParallel(
+            SECTION_COUNT * peers.size(),
+            index -> {
+              int peerIndex = index % peers.size();
+              return editSection(
+                  peers.get(peerIndex),
+                  peerIndex % 2 == 0 ? sections : sections.reversed(),
+                  index / peers.size());
+            });
+    TimeUnit.NANOSECONDS.sleep(backlogNanos - System.nanoTime());
+    for (Endpoint peer : peers) {
+      saveEdit(peer, INSERT_OPERATION);
+    }
+    for (int index = 1; index < peers.size(); index++) {
+      sendRequest(peers.get(index), "PUT", "/network", "{\"online\":true}").close();
+      synchronizePeers(peers.subList(0, index + 1));
+    }
+    for (String path : READ_PATHS) {
+      readReply(peers.getLast(), path);
     }
   }
 
-  /** Makes live traffic in both directions, and returns the node ids of each new section. */
-  private static List<List<String>> insertSections(Endpoint first, Endpoint second)
-      throws IOException {
-    List<List<String>> sections = new ArrayList<>();
-    for (int index = 0; index < SECTION_COUNT; index++) {
-      sections.add(readCreatedIds(postEdit(index % 2 == 0 ? first : second, INSERT_OPERATION)));
+  /** Makes the peer compute executed forms, as an open editor does, until it stops. */
+  private static void subscribeToEvents(Endpoint peer) throws IOException {
+    InputStream events = sendRequest(peer, "GET", "/events?intervalMillis=30", null);
+    Thread.ofPlatform()
+        .daemon()
+        .start(
+            () -> {
+              try (events) {
+                events.transferTo(OutputStream.nullOutputStream());
+              } catch (IOException ignored) {
+                // The peer has stopped.
+              }
+            });
+  }
+
+  /** Concurrent saves share an fsync, so a slow disk hardly lengthens the run. */
+  private static <T> List<T> callInParallel(int taskCount, IndexedTask<T> task)
+      throws IOException, InterruptedException {
+    try (ExecutorService clients = Executors.newFixedThreadPool(CLIENT_COUNT)) {
+      List<Callable<T>> calls =
+          IntStream.range(0, taskCount).<Callable<T>>mapToObj(i -> () -> task.call(i)).toList();
+      List<T> results = new ArrayList<>();
+      for (Future<T> result : clients.invokeAll(calls)) {
+        results.add(result.get());
+      }
+      return results;
+    } catch (ExecutionException e) {
+      throw new IOException("a request of the training run failed: " + e.getCause(), e);
     }
-    awaitEdit(second, saveEdit(first, INSERT_OPERATION));
-    awaitEdit(first, saveEdit(second, INSERT_OPERATION));
-    return sections;
+  }
+
+  /** Makes live traffic, and returns the node ids of the new section. */
+  private static List<String> insertSection(Endpoint peer, int index) throws IOException {
+    List<String> nodeIds = readCreatedIds(postEdit(peer, INSERT_OPERATION));
+    for (int offset = 8; offset < 10; offset++) {
+      saveEdit(
+          peer,
+          "{\"op\":\"text\",\"node\":\"%s\",\"offset\":%d,\"insert\":\"s\",\"cursor\":\"c%d\"}"
+              .formatted(nodeIds.get(1), offset, index));
+    }
+    readReply(peer, "/pages/" + nodeIds.getFirst());
+    return nodeIds;
   }
 
   /** Returns the id of the last edit. Two opposite orders of {@code sections} make cycles. */
-  private static String editSections(Endpoint endpoint, List<List<String>> sections)
+  private static String editSection(Endpoint peer, List<List<String>> sections, int index)
       throws IOException {
+    List<String> nodeIds = sections.get(index);
     String editId = "";
-    for (int index = 0; index < sections.size(); index++) {
-      List<String> nodeIds = sections.get(index);
-      for (String operation : OPERATIONS) {
-        editId = saveEdit(endpoint, operation.formatted(nodeIds.toArray()));
-      }
-      if (index % 2 == 1) {
-        String parentId = sections.get(index - 1).getFirst();
-        editId =
-            saveEdit(
-                endpoint,
-                "{\"op\":\"move\",\"node\":\"%s\",\"parent\":\"%s\"}"
-                    .formatted(nodeIds.getFirst(), parentId));
+    for (String operation : OPERATIONS) {
+      editId = saveEdit(peer, operation.formatted(nodeIds.toArray()));
+    }
+    return index % 2 == 0
+        ? editId
+        : saveEdit(
+            peer,
+            "{\"op\":\"move\",\"node\":\"%s\",\"parent\":\"%s\"}"
+                .formatted(nodeIds.getFirst(), sections.get(index - 1).getFirst()));
+  }
+
+  /** Returns once each peer shows the edits of all. */
+  private static void synchronizePeers(List<Endpoint> peers) throws IOException {
+    for (Endpoint author : peers) {
+      String editId = saveEdit(author, INSERT_OPERATION);
+      for (Endpoint reader : peers) {
+        awaitEdit(reader, editId);
       }
     }
-    return editId;
+  }
+
+  private static void readReply(Endpoint peer, String path) throws IOException {
+    try (InputStream reply = sendRequest(peer, "GET", path, null)) {
+      reply.transferTo(OutputStream.nullOutputStream());
+    }
   }
 
   private static void awaitEdit(Endpoint endpoint, String editId) throws IOException {
@@ -184,7 +287,7 @@ final class TrainingRun {
     connection.setRequestMethod(method);
     if (body != null) {
       connection.setRequestProperty("Content-Type", "application/json");
-      connection.setRequestProperty("Idempotency-Key", Long.toString(System.nanoTime()));
+      connection.setRequestProperty("Idempotency-Key", UUID.randomUUID().toString());
       connection.setDoOutput(true);
       try (OutputStream output = connection.getOutputStream()) {
         output.write(body.getBytes(StandardCharsets.UTF_8));

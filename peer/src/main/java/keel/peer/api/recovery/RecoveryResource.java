@@ -79,16 +79,15 @@ public final class RecoveryResource {
         .forEach(document::getRevision);
     String revision = document.getRevision(node);
     RecoveryPages pages = createPages();
-    submissions
-        .submitPlannedEdit(
-            exchange,
-            request.author(),
-            false,
-            () ->
-                Stream.concat(
-                        planOperations(pages, node, revision, request).stream(),
-                        Stream.ofNullable(request.base()))
-                    .toList());
+    submissions.submitPlannedEdit(
+        exchange,
+        request.author(),
+        false,
+        () ->
+            Stream.concat(
+                    planOperations(pages, node, revision, request).stream(),
+                    Stream.ofNullable(request.base()))
+                .toList());
   }
 
   /**

@@ -78,7 +78,8 @@ final class ReplacementResource {
   private final PresentationQueries queries;
   private final EditSubmissionResource submissions;
 
-  ReplacementResource(ApiContext context, PresentationQueries queries, EditSubmissionResource submissions) {
+  ReplacementResource(
+      ApiContext context, PresentationQueries queries, EditSubmissionResource submissions) {
     this.context = context;
     this.queries = queries;
     this.submissions = submissions;
@@ -88,8 +89,8 @@ final class ReplacementResource {
   void replaceText(Exchange exchange) throws IOException {
     Request request = parseRequest(exchange);
     StoredHistory history = StoredHistory.open(context.replica());
-    submissions
-        .submitPlannedEdit(exchange, request.author, false, () -> planOperations(request, history));
+    submissions.submitPlannedEdit(
+        exchange, request.author, false, () -> planOperations(request, history));
   }
 
   /** {@code POST /replacements/preview}. */

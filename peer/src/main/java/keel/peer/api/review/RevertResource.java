@@ -48,7 +48,8 @@ final class RevertResource {
   private final PresentationQueries queries;
   private final EditSubmissionResource submissions;
 
-  RevertResource(ApiContext context, PresentationQueries queries, EditSubmissionResource submissions) {
+  RevertResource(
+      ApiContext context, PresentationQueries queries, EditSubmissionResource submissions) {
     this.context = context;
     this.queries = queries;
     this.submissions = submissions;
@@ -58,29 +59,28 @@ final class RevertResource {
   void revertEdits(Exchange exchange) throws IOException {
     Request request = parseRequest(exchange);
     StoredHistory history = StoredHistory.open(context.replica());
-    submissions
-        .submitPlannedEdit(
-            exchange,
-            request.author,
-            true,
-            () -> {
-              if (request.edits == null && !history.isComplete()) {
-                throw StoredHistory.createUnavailable(
-                    "edits that the filter may select (a preview lists the stored ones, which can be reverted by id)");
-              }
-              StoredHistory.RevertPlan plan =
-                  history.planRevert(findEdits(request, history), request.filter.root());
-              PreviewBase.checkNodesAreSeen(
-                  request.base, history, streamSubjects(plan, request, history.snapshot()));
-              List<Operation> revert = plan.operations();
-              if (revert.isEmpty()) {
-                Objects.requireNonNullElse(request.edits, List.<Id>of())
-                    .forEach(history.snapshot().getReleases()::checkRevertible);
-                throw HttpException.createUnchanged(
-                    "the selected edits changed nothing that can be reverted");
-              }
-              return revert;
-            });
+    submissions.submitPlannedEdit(
+        exchange,
+        request.author,
+        true,
+        () -> {
+          if (request.edits == null && !history.isComplete()) {
+            throw StoredHistory.createUnavailable(
+                "edits that the filter may select (a preview lists the stored ones, which can be reverted by id)");
+          }
+          StoredHistory.RevertPlan plan =
+              history.planRevert(findEdits(request, history), request.filter.root());
+          PreviewBase.checkNodesAreSeen(
+              request.base, history, streamSubjects(plan, request, history.snapshot()));
+          List<Operation> revert = plan.operations();
+          if (revert.isEmpty()) {
+            Objects.requireNonNullElse(request.edits, List.<Id>of())
+                .forEach(history.snapshot().getReleases()::checkRevertible);
+            throw HttpException.createUnchanged(
+                "the selected edits changed nothing that can be reverted");
+          }
+          return revert;
+        });
   }
 
   private static Stream<Id> streamSubjects(
