@@ -10,7 +10,8 @@ import keel.core.Edit;
  * @param minEditCount fewer edits are sent as they are, which spares a transfer of their history
  * @param minBacklogMillis edits that span less time are live traffic, for which 16 times that count
  *     applies. A busy neighbour would otherwise get a composition, and a gap, for each lag
- * @param maxEditBytes the size of the edits at which a composition ends
+ * @param maxEditBytes the size of the edits at which a composition ends, and of the kept
+ *     compositions that are combined at most
  * @param minWorkerNodeCount a local edit that inserts fewer nodes is built on the owner thread
  */
 public record CompositionPolicy(

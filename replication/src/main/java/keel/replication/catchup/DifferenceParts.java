@@ -20,7 +20,7 @@ import keel.replication.wire.EditCodec;
  *
  * <pre>
  * description = range, edit count, size of the encoded edits or 0 for a composition,
- *               and for history the missing edits before it
+ *               for state the bounds of its dependencies, and for history the missing edits before it
  * bytes       = the composition, or the encoded edits as one Zstandard frame
  * </pre>
  */
@@ -79,21 +79,31 @@ public final class DifferenceParts {
     return new Difference.Edits(new EditCodec().decodeEdits(encoded));
   }
 
-  public static Part encodeHistory(HistoryPart history) {
-    Part part = encodePart(new Difference.Edits(history.edits()));
+  /** Returns a part whose description ends with {@code counters}. */
+  static Part encodePart(Difference difference, Counters counters) {
+    Part part = encodePart(difference);
     ByteWriter description = new ByteWriter(64);
     description.writeBytes(part.description());
-    Counters.copyOf(history.missing()).writeTo(description);
-    return new Part(description.toByteArray(), part.bytes());
+    counters.writeTo(description);
+    return new Part(description.toByteArray(), part.bytes(), part.hash());
+  }
+
+  /** Returns the counters of {@link #encodePart(Difference, Counters)}. */
+  static Counters decodeCounters(Part part) {
+    ByteReader description = new ByteReader(part.description());
+    var _ = Description.readFrom(description);
+    return Counters.readFrom(description);
+  }
+
+  public static Part encodeHistory(HistoryPart history) {
+    return encodePart(new Difference.Edits(history.edits()), Counters.copyOf(history.missing()));
   }
 
   public static HistoryPart decodeHistory(Part part) {
     if (!(decodePart(part) instanceof Difference.Edits(List<Edit> edits))) {
       throw new MalformedDataException("history arrived as a composition");
     }
-    ByteReader description = new ByteReader(part.description());
-    var _ = Description.readFrom(description);
-    return new HistoryPart(Counters.readFrom(description), edits);
+    return new HistoryPart(decodeCounters(part), edits);
   }
 
   /** Loads the native library, which takes tens of milliseconds that a heal should not wait for. */

@@ -7,7 +7,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import keel.core.ByteReader;
+import keel.core.Difference;
 import keel.core.EditRange;
+import keel.core.Version;
 import keel.replication.Replica;
 import keel.replication.transfer.Part;
 import keel.replication.transfer.PartReader;
@@ -36,6 +38,7 @@ final class StateSource {
     boolean maySendState = parameters.readInt(1) == 1;
     boolean prefersEdits = parameters.readInt(1) == 1;
     EditRange range = EditRanges.readRange(parameters);
+    Counters bounds = readBounds(parameters);
     if (!Counters.copyOf(range.to()).isCoveredBy(context.version)) {
       return null;
     }
@@ -54,9 +57,27 @@ final class StateSource {
             differences
                 .readNext()
                 .thenApplyAsync(
-                    difference -> Optional.ofNullable(difference).map(DifferenceParts::encodePart),
+                    difference ->
+                        Optional.ofNullable(difference).map(next -> encodePart(next, bounds)),
                     context.replica.getWorker());
     return maySendState ? retainState(receiver, reader.readPart(), reader) : reader;
+  }
+
+  /** Returns this peer's counters of the listed sites. No stored edit depends on a later one. */
+  private Counters readBounds(ByteReader sites) {
+    Counters bounds = new Counters();
+    Version stored = context.replica.getSendableVersion();
+    for (int count = sites.readCount(); count > 0; count--) {
+      long site = sites.readLong();
+      bounds.setCounter(site, Math.max(context.version.getCounter(site), stored.getCounter(site)));
+    }
+    return bounds;
+  }
+
+  /** Edits are not forwarded, and need no bounds. */
+  private static Part encodePart(Difference difference, Counters bounds) {
+    return DifferenceParts.encodePart(
+        difference, difference instanceof Difference.Composition ? bounds : new Counters());
   }
 
   /** Returns a reader of {@code state} and then {@code rest}. */

@@ -1,7 +1,10 @@
 package keel.replication.stream;
 
 import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
+import java.util.function.Predicate;
 import keel.core.ByteReader;
 import keel.core.ByteWriter;
 import keel.core.Edit;
@@ -21,9 +24,9 @@ import keel.replication.wire.Tuning;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The items of one neighbour's stream that are not merged yet. They are consumed strictly in order,
- * and a marker only once the version covers it. With the invariant of {@link Outbox}, that gives
- * causal delivery however the streams interleave.
+ * The items of one neighbour's stream that are not merged yet. They are consumed in order, and a
+ * marker only once the version covers it. With the invariant of {@link Outbox}, that gives causal
+ * delivery however the streams interleave. Only a forwarded composition may pass earlier items.
  */
 public final class Inbox {
 
@@ -75,19 +78,26 @@ public final class Inbox {
    * Returns when the first marker came that is covered by none of the version, {@code queued} and
    * the compositions before it, or the maximum.
    */
-  public long findBlockedMillis(Version queued) {
+  public long findBlockedMillis(Version... queued) {
     if (exchange.isComplete() && !items.isEmpty()) {
       Counters forwarded = new Counters();
+      Version[] covering = Arrays.copyOf(queued, queued.length + 2);
+      covering[queued.length] = context.version;
+      covering[queued.length + 1] = forwarded;
       for (StreamItem item : items) {
         if (item instanceof Forwarded next) {
           next.composition().range().to().forEachSite(forwarded::raiseCounter);
-        } else if (item instanceof Marker marker
-            && !marker.counters().isCoveredBy(context.version, queued, forwarded)) {
+        } else if (item instanceof Marker marker && !marker.counters().isCoveredBy(covering)) {
           return marker.arrivalMillis();
         }
       }
     }
     return Long.MAX_VALUE;
+  }
+
+  /** Returns whether items wait, and need no download besides {@code queued}. */
+  boolean isWaitingForMerge(Version queued) {
+    return exchange.isComplete() && !items.isEmpty() && findBlockedMillis(queued) == Long.MAX_VALUE;
   }
 
   /** Returns the time since this inbox was last empty. */
@@ -115,7 +125,15 @@ public final class Inbox {
             >= Tuning.POLL_MILLIS + connection.roundTrip.getLatestMillis();
   }
 
-  boolean acceptsEdits() {
+  /** A marker that {@code queued} covers needs no download, so a fast link goes on behind it. */
+  boolean acceptsEdits(Version queued) {
+    if (!connection.roundTrip.isSlow()
+        && editBytes < Tuning.MAX_BUFFER_BYTES / 2
+        && exchange.isComplete()
+        && items.peek() instanceof Marker marker
+        && marker.counters().isCoveredBy(context.version, queued)) {
+      return true;
+    }
     return hasCaughtUp
         && (items.isEmpty()
             || !connection.isInTree()
@@ -168,8 +186,10 @@ public final class Inbox {
 
   private void addForwarded(Forwarded forwarded) {
     forwarded.composition().range().to().forEachSite(forwardedVersion::raiseCounter);
-    addItem(forwarded);
-    compositionBytes += forwarded.composition().bytes().length;
+    if (exchange.isComplete()) {
+      addItem(forwarded.resolvePredecessors(remoteVersion, context.version));
+      compositionBytes += forwarded.composition().bytes().length;
+    }
   }
 
   private void addMarker(Counters counters) {
@@ -206,6 +226,16 @@ public final class Inbox {
       consumeItem();
     }
     return items.peek() instanceof Marker ? null : items.peek();
+  }
+
+  /** Offers each forwarded composition to {@code isConsumed}, in order. */
+  void removeForwardedIf(Predicate<Forwarded> isConsumed) {
+    for (Iterator<StreamItem> rest = items.iterator(); compositionBytes > 0 && rest.hasNext(); ) {
+      if (rest.next() instanceof Forwarded forwarded && isConsumed.test(forwarded)) {
+        rest.remove();
+        compositionBytes -= forwarded.composition().bytes().length;
+      }
+    }
   }
 
   void consumeItem() {

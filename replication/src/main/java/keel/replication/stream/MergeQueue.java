@@ -24,6 +24,12 @@ public final class MergeQueue {
     /** The counters that the version reaches with it. */
     final Counters end;
 
+    /**
+     * For some sites, a counter above which it depends on no edit. A laptop's backlog can so pass
+     * the live edits that wait in a stream.
+     */
+    final Counters bounds;
+
     /** The neighbour that has merged it, or null if it was forwarded before that. */
     final @Nullable Connection source;
 
@@ -35,8 +41,10 @@ public final class MergeQueue {
     /** The merge that the replica runs in the background, once it is started. */
     @Nullable CompletableFuture<Void> merge;
 
-    private Entry(long sequence, Difference difference, @Nullable Connection source) {
+    private Entry(
+        long sequence, Difference difference, Counters bounds, @Nullable Connection source) {
       this.sequence = sequence;
+      this.bounds = bounds;
       this.difference = difference;
       this.end = Counters.copyOf(EditRanges.computeRange(difference).to());
       this.source = source;
@@ -58,8 +66,8 @@ public final class MergeQueue {
     return editCount;
   }
 
-  Entry addEntry(Difference difference, @Nullable Connection source) {
-    Entry entry = new Entry(++addedCount, difference, source);
+  Entry addEntry(Difference difference, Counters bounds, @Nullable Connection source) {
+    Entry entry = new Entry(++addedCount, difference, bounds, source);
     entries.add(entry);
     entry.end.forEachSite(version::raiseCounter);
     editCount += difference.editCount();

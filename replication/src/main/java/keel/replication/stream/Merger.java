@@ -40,7 +40,7 @@ public final class Merger {
   /** Forwarded compositions use no credit, so they are dropped behind this many queued edits. */
   private static final int MAX_FORWARDED_EDIT_COUNT = 1 << 21;
 
-  public final MergeQueue queue = new MergeQueue();
+  public final MergeQueue queue;
 
   private final Context context;
   private final Streams streams;
@@ -65,6 +65,7 @@ public final class Merger {
     this.onQueueCleared = onQueueCleared;
     this.context = context;
     this.streams = streams;
+    this.queue = streams.queue;
     this.afterRound = afterRound;
     this.timer = new Timer(context, this::runRound);
   }
@@ -93,12 +94,13 @@ public final class Merger {
   /**
    * Queues a difference whose causal predecessors are merged or queued.
    *
+   * @param bounds for some sites, a counter above which {@code difference} depends on no edit
    * @return completes once it has left the queue
    */
   public CompletableFuture<Void> enqueueDifference(
-      @Nullable Connection source, Difference difference) {
+      @Nullable Connection source, Difference difference, Counters bounds) {
     scheduleRound(0);
-    return queue.addEntry(difference, source).removal;
+    return queue.addEntry(difference, bounds, source).removal;
   }
 
   /**
@@ -107,7 +109,7 @@ public final class Merger {
    */
   public CompletableFuture<Void> importDifference(Difference difference) {
     scheduleRound(0);
-    MergeQueue.Entry entry = queue.addEntry(difference, null);
+    MergeQueue.Entry entry = queue.addEntry(difference, new Counters(), null);
     var _ = entry.firstFailure.thenAccept(entry.removal::completeExceptionally);
     return entry.removal;
   }
@@ -129,6 +131,11 @@ public final class Merger {
     isRoundDue = false;
     streams.publishLeakedEdits(queue.getVersion());
     repeatUntil(deadlineNanos, () -> mergeNextItems(deadlineNanos));
+    for (Inbox inbox : streams.listInboxes()) {
+      if (!isPaused()) {
+        inbox.removeForwardedIf(forwarded -> tryEnqueue(inbox.connection, forwarded));
+      }
+    }
     streams.publishLeakedEdits(queue.getVersion());
     streams.forwardCompositions(queue);
     if (repeatUntil(deadlineNanos, this::mergeQueued)) {
@@ -190,15 +197,22 @@ public final class Merger {
       isForwarding |= source.isParent;
       return mergeGroup(edits);
     }
+    if (item instanceof StreamItem.Forwarded forwarded) {
+      var _ = tryEnqueue(source, forwarded);
+    }
+    return true;
+  }
+
+  /** Returns false if a predecessor of {@code forwarded} is neither merged nor queued. */
+  private boolean tryEnqueue(Connection source, StreamItem.Forwarded forwarded) {
     Version[] held = {context.version, queue.getVersion()};
-    if (item
-            instanceof
-            StreamItem.Forwarded(Counters predecessors, Difference.Composition composition)
-        && predecessors.isCoveredBy(held)
-        && !Counters.copyOf(composition.range().to()).isCoveredBy(held)
-        && queue.getEditCount() < MAX_FORWARDED_EDIT_COUNT) {
+    if (!forwarded.predecessors().isCoveredBy(held)
+        || queue.getEditCount() >= MAX_FORWARDED_EDIT_COUNT) {
+      return false;
+    }
+    if (!Counters.copyOf(forwarded.composition().range().to()).isCoveredBy(held)) {
       context.trace("is forwarded a composition by", source);
-      var _ = queue.addEntry(composition, null);
+      var _ = queue.addEntry(forwarded.composition(), forwarded.bounds(), null);
     }
     return true;
   }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import keel.core.ByteReader;
 import keel.core.Edit;
 import keel.core.Id;
@@ -19,7 +20,10 @@ import keel.replication.wire.MessageType;
 public final class Streams {
   private record Pair(Inbox inbox, Outbox outbox, StreamCompressor compressor) {}
 
+  final MergeQueue queue = new MergeQueue();
+
   private final Context context;
+  private final ActiveSites activeSites = new ActiveSites();
   private final Map<Connection, Pair> pairs = new LinkedHashMap<>();
   private final List<Edit> withheldEdits = new ArrayList<>();
   private List<Inbox> inboxes = List.of();
@@ -75,7 +79,7 @@ public final class Streams {
   /** Returns whether the neighbour should stream edits, if the link is in the tree. */
   public boolean acceptsEdits(Connection connection) {
     Pair pair = pairs.get(connection);
-    return pair != null && pair.inbox.acceptsEdits();
+    return pair != null && pair.inbox.acceptsEdits(queue.getVersion());
   }
 
   /**
@@ -90,9 +94,37 @@ public final class Streams {
     return inboxes.stream().allMatch(inbox -> !inbox.connection.isInTree() || inbox.isSilent());
   }
 
+  /** Returns the counters of the queue, and of each stream that only waits for its merge. */
+  public Version[] listBufferedVersions() {
+    Version queued = queue.getVersion();
+    return Stream.concat(
+            Stream.of(queued),
+            inboxes.stream()
+                .filter(inbox -> inbox.isWaitingForMerge(queued))
+                .map(Inbox::getRemoteVersion))
+        .toArray(Version[]::new);
+  }
+
+  /**
+   * Returns the sites whose edits may be waiting in the streams when a composition from {@code
+   * source} is forwarded, or none if this peer would forward it to nobody.
+   */
+  public long[] listActiveSites(Connection source) {
+    if (context.neighbors.stream().noneMatch(other -> other != source && other.isInTree())) {
+      return new long[0];
+    }
+    long now = context.getMillis();
+    queue.getVersion().forEachSite((site, _) -> activeSites.recordSite(site, now));
+    return activeSites.listSites(now);
+  }
+
   /** Adds edits that the replica holds to the version, and to each stream. */
   void publishEdits(List<Edit> edits) {
-    edits.forEach(edit -> context.version.raiseCounter(edit.site(), edit.lastCounter()));
+    long now = context.getMillis();
+    for (Edit edit : edits) {
+      context.version.raiseCounter(edit.site(), edit.lastCounter());
+      activeSites.recordSite(edit.site(), now);
+    }
     for (Pair pair : pairs.values()) {
       pair.outbox.enqueueEdits(edits);
     }
@@ -137,6 +169,8 @@ public final class Streams {
     Version gained =
         EditRanges.subtract(context.replica.getSendableVersion(), context.version, withheld).to();
     context.version.raiseCounters(gained);
+    long now = context.getMillis();
+    gained.forEachSite((site, _) -> activeSites.recordSite(site, now));
     for (Pair pair : pairs.values()) {
       pair.outbox.enqueueMarker(gained);
     }

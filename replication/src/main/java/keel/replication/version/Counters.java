@@ -63,6 +63,16 @@ public final class Counters implements Version {
     }
   }
 
+  /** Returns a copy in which no counter exceeds its entry in {@code bounds}, if it has one. */
+  public Counters limitTo(Counters bounds) {
+    Counters limited = new Counters(size());
+    forEachSite(
+        (site, counter) ->
+            limited.raiseCounter(
+                site, Math.min(counter, bounds.counters.getOrDefault(site, counter))));
+    return limited;
+  }
+
   public boolean hasCommonSite(Counters other) {
     return counters.keySet().longStream().anyMatch(other.counters::containsKey);
   }

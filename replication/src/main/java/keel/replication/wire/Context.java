@@ -44,6 +44,8 @@ public final class Context {
   private final long originNanos;
   private String lastWarning = "";
   private long lastWarningMillis;
+  private long observedMillis;
+  private long unobservedMillis;
 
   public Context(
       Replica replica, Scheduler scheduler, RandomGenerator random, ReplicationListener listener) {
@@ -57,7 +59,21 @@ public final class Context {
 
   /** Returns the monotonic time since construction. */
   public long getMillis() {
-    return (scheduler.getNanoTime() - originNanos) / 1_000_000;
+    long millis = (scheduler.getNanoTime() - originNanos) / 1_000_000;
+    if (millis - observedMillis > 3 * Tuning.POLL_MILLIS / 2) {
+      unobservedMillis += millis - observedMillis;
+    }
+    observedMillis = millis;
+    return millis;
+  }
+
+  /**
+   * Returns the total of the long intervals between calls of {@link #getMillis}. While a timer runs
+   * every {@link Tuning#POLL_MILLIS}, they are stalls of this process.
+   */
+  long getUnobservedMillis() {
+    var _ = getMillis();
+    return unobservedMillis;
   }
 
   /** Returns a random duration from 0.5 to 1.5 times {@code meanMillis}. */

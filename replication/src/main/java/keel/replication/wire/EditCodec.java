@@ -80,7 +80,7 @@ public final class EditCodec {
 
   public void writeMarker(ByteWriter writer, Counters marker) {
     writer.writeVarint(marker.size());
-    marker.forEachSite((site, counter) -> dictionary.writeId(writer, site, counter));
+    marker.forEachEntry((site, counter) -> dictionary.writeId(writer, site, counter));
   }
 
   public Counters readMarker(ByteReader reader) {
@@ -88,7 +88,7 @@ public final class EditCodec {
     Counters marker = new Counters(siteCount);
     for (int count = 0; count < siteCount; count++) {
       int index = dictionary.readId(reader);
-      marker.raiseCounter(dictionary.getSite(index), dictionary.getCounter(index));
+      marker.setCounter(dictionary.getSite(index), dictionary.getCounter(index));
     }
     return marker;
   }

@@ -25,7 +25,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads a set of edits in the forms that cost least to send, in stored order, which is causal.
  * Where the next edit is in a kept composition of which the receiver lacks most, that is sent.
- * Other edits are composed on demand, unless they are few. Used by one worker at a time.
+ * Other edits are composed on demand, unless they are few. The steps grow, since the receiver is
+ * idle until one has arrived, and a larger one takes fewer bytes for each edit. Used by one worker
+ * at a time.
  */
 public final class DifferenceReader {
   /** A kept composition is sent if the receiver lacks at least this share of it. */
@@ -34,17 +36,28 @@ public final class DifferenceReader {
   /** A smaller one joins its neighbours, since each merge and each gap has a fixed cost. */
   private static final int MIN_SEPARATE_BYTES = 32 << 10;
 
+  /** The same for a received one, which is usually the backlog of one laptop among many. */
+  private static final int MIN_SEPARATE_RECEIVED_BYTES = 192 << 10;
+
+  /** A step may be this many times as large as all before it. */
+  private static final int MAX_GROWTH = 2;
+
   private static final int EDIT_BYTES_PER_COMPOSED_BYTE = 6;
 
   private static final int MAX_RUN_BYTES = 256 << 10;
 
-  private record Candidate(KeptComposition kept, SiteRanges ranges, int editCount) {}
+  private record Candidate(
+      KeptComposition kept, SiteRanges ranges, KeptComposition.Summary summary) {}
 
   private final Disk disk;
   private final CompositionPolicy policy;
   private final HistoryReader edits;
   private final SiteRanges requested;
   private final Version requestedEnd;
+
+  /** The requested edits that are in no step of {@link #planNext} yet. */
+  private final SiteRanges unsent;
+
   private final List<KeptComposition> keptCompositions;
 
   /** The compositions of the examined segment that are worth sending, the largest first. */
@@ -53,6 +66,7 @@ public final class DifferenceReader {
   private @Nullable EditSegment examinedSegment;
   private boolean hasSentComposition;
   private long readBytes;
+  private long unsentCounterCount;
   private @Nullable Supplier<EncodedComposition> state;
 
   /**
@@ -70,6 +84,8 @@ public final class DifferenceReader {
     this.requested = requested;
     this.state = state;
     requestedEnd = requested.toEditRange().to();
+    unsent = SiteRanges.decode(requested.encode());
+    unsentCounterCount = unsent.countCounters();
     edits = new HistoryReader(disk, segments, SiteRanges.decode(requested.encode()));
     keptCompositions = new ArrayList<>(kept);
   }
@@ -88,23 +104,26 @@ public final class DifferenceReader {
     if (state != null) {
       Difference.Composition whole = CompositionCodec.compress(state.get());
       state = null;
-      edits.skipEdits(SiteRanges.of(whole.range()));
+      skipEdits(SiteRanges.of(whole.range()));
       return () -> whole;
     }
     Batch batch = new Batch();
-    while (!batch.isFull) {
+    while (!batch.isFull()) {
       Edit edit = edits.peekEdit();
       if (edits.isAtEnd()) {
         break;
       }
       Difference.Composition composition = edit == null ? readGap() : readCandidate(edit);
       if (composition != null) {
-        if (!batch.tryAddComposition(composition)) {
+        int minSeparateBytes = edit == null ? MIN_SEPARATE_RECEIVED_BYTES : MIN_SEPARATE_BYTES;
+        if (!batch.tryAddComposition(composition, minSeparateBytes)) {
+          batch.precedesComposition = true;
           break;
         }
-        edits.skipEdits(SiteRanges.of(composition.range()));
+        skipEdits(SiteRanges.of(composition.range()));
       } else if (batch.tryAddEdit(Objects.requireNonNull(edit))) {
-        var _ = edits.takeEdit();
+        var _ = unsent.removeIfNext(edits.takeEdit());
+        unsentCounterCount -= edit.lastCounter() - edit.firstCounter() + 1;
       } else {
         break;
       }
@@ -113,9 +132,14 @@ public final class DifferenceReader {
     return batch.finish();
   }
 
-  /** The first steps are small, since the receiver is idle until one has arrived. */
+  private void skipEdits(SiteRanges ranges) {
+    unsentCounterCount -= unsent.countOverlap(ranges.encode());
+    unsent.removePrefixes(ranges);
+    edits.skipEdits(ranges);
+  }
+
   private long getMaxBatchBytes() {
-    return Math.clamp(readBytes, policy.maxEditBytes() / 3, policy.maxEditBytes());
+    return Math.clamp(MAX_GROWTH * readBytes, policy.maxEditBytes() / 3, policy.maxEditBytes());
   }
 
   /** As {@link #readNext}, but stored edits stay edits, and a gap is the composition that came. */
@@ -157,19 +181,34 @@ public final class DifferenceReader {
         "the composition after log " + gap.sequence() + " is no longer stored");
   }
 
+  /** Returns the largest candidate with {@code edit} that the growth allows, or the smallest. */
   private Difference.@Nullable Composition readCandidate(Edit edit) throws IOException {
     examineSegment(edits.getSegment());
-    for (Iterator<Candidate> rest = candidates.iterator(); rest.hasNext(); ) {
-      Candidate candidate = rest.next();
-      if (candidate.ranges().contains(edit)) {
-        Difference.Composition composition = candidate.kept().read(disk);
-        if (composition != null) {
-          return composition;
+    while (true) {
+      Candidate chosen = null;
+      for (Iterator<Candidate> rest = candidates.iterator(); rest.hasNext(); ) {
+        Candidate candidate = rest.next();
+        if (!candidate.ranges.contains(edit)) {
+          continue;
         }
-        rest.remove();
+        byte[] ranges = candidate.summary.ranges();
+        if (unsent.countOverlap(ranges) < requested.countOverlap(ranges)) {
+          rest.remove(); // The receiver could not combine it with the step that it overlaps.
+        } else if (chosen == null
+            || (long) EDIT_BYTES_PER_COMPOSED_BYTE * chosen.summary.byteCount()
+                > MAX_GROWTH * readBytes) {
+          chosen = candidate;
+        }
       }
+      if (chosen == null) {
+        return null;
+      }
+      Difference.Composition composition = chosen.kept.read(disk);
+      if (composition != null && composition.editCount() == chosen.summary.editCount()) {
+        return composition;
+      }
+      candidates.remove(chosen);
     }
-    return null;
   }
 
   @SuppressWarnings("ReferenceEquality")
@@ -191,11 +230,11 @@ public final class DifferenceReader {
         SiteRanges ranges = SiteRanges.decode(summary.ranges());
         // An edit beyond the request may depend on an earlier one that is not requested either.
         if (ranges.isCoveredBy(requestedEnd)) {
-          candidates.add(new Candidate(kept, ranges, summary.editCount()));
+          candidates.add(new Candidate(kept, ranges, summary));
         }
       }
     }
-    candidates.sort(Comparator.comparingInt(Candidate::editCount).reversed());
+    candidates.sort(Comparator.comparingInt(candidate -> -candidate.summary.editCount()));
   }
 
   /**
@@ -205,7 +244,19 @@ public final class DifferenceReader {
     private final List<Difference> parts = new ArrayList<>();
     private final SiteRanges ranges = new SiteRanges();
     private long byteCount;
-    boolean isFull;
+    private final long startCounterCount = unsentCounterCount;
+    private boolean hasSeparatePart;
+
+    /** Edits between two compositions would keep the receiver from merging those in one pass. */
+    boolean precedesComposition;
+
+    /** A step takes a small rest too, which would cost every peer a composition of its own. */
+    boolean isFull() {
+      return hasSeparatePart
+          || (byteCount >= getMaxBatchBytes()
+              && (2 * unsentCounterCount > startCounterCount - unsentCounterCount
+                  || byteCount >= 2 * getMaxBatchBytes()));
+    }
 
     boolean tryAddEdit(Edit edit) {
       boolean isSentAlone = policy.isSentAlone(edit);
@@ -220,25 +271,30 @@ public final class DifferenceReader {
       ((Difference.Edits) parts.getLast()).edits().add(edit);
       ranges.addEdit(edit);
       byteCount += edit.bytes().length;
-      isFull = isSentAlone || byteCount >= getMaxBatchBytes();
+      hasSeparatePart = isSentAlone;
       return true;
     }
 
-    boolean tryAddComposition(Difference.Composition composition) {
+    boolean tryAddComposition(Difference.Composition composition, int minSeparateBytes) {
       SiteRanges added = SiteRanges.of(composition.range());
+      long editBytes = (long) EDIT_BYTES_PER_COMPOSED_BYTE * composition.bytes().length;
+      boolean isInOnlyStep =
+          readBytes == 0
+              && (double) editBytes * (double) startCounterCount
+                  <= (double) added.countCounters() * policy.maxEditBytes() / 2;
       boolean isSentAlone =
           composition.editCount() == 0
               ||
               // Combining one that the receiver mostly holds would widen it at every hop.
               requested.countOverlap(added.encode()) < MIN_MISSING_SHARE * added.countCounters()
-              || composition.bytes().length >= MIN_SEPARATE_BYTES;
+              || (composition.bytes().length >= minSeparateBytes && !isInOnlyStep);
       if (!ranges.isEmpty() && (isSentAlone || !ranges.isContinuedBy(added))) {
         return false;
       }
       parts.add(composition);
       ranges.addEncoded(added.encode());
-      byteCount += (long) EDIT_BYTES_PER_COMPOSED_BYTE * composition.bytes().length;
-      isFull = isSentAlone || byteCount >= getMaxBatchBytes();
+      byteCount += editBytes;
+      hasSeparatePart = isSentAlone;
       return true;
     }
 
@@ -247,8 +303,9 @@ public final class DifferenceReader {
         return null;
       }
       if (parts.size() == 1
+          && !precedesComposition
           && parts.getFirst() instanceof Difference.Edits(List<Edit> run)
-          && ((hasSentComposition || isFull)
+          && ((hasSentComposition || isFull())
               ? run.size() < policy.minEditCount()
               : !policy.isBacklog(run))) {
         return parts::getFirst;

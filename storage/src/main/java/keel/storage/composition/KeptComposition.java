@@ -32,7 +32,7 @@ public final class KeptComposition {
    * @param ranges the encoded edits that it added to this peer's version
    */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  public record Summary(byte[] ranges, long counterCount, int editCount) {}
+  public record Summary(byte[] ranges, long counterCount, int editCount, int byteCount) {}
 
   /** Its numbers are those of the logs that hold the edits, or that they follow. */
   final FileNames.Numbered name;
@@ -54,6 +54,14 @@ public final class KeptComposition {
     this(name);
     byte[] encodedRanges = ranges.encode();
     unwritten = () -> encodeContent(encodedRanges, composition);
+    if (name.part() != KeptCompositions.RECEIVED_PART) {
+      summary =
+          new Summary(
+              encodedRanges,
+              ranges.countCounters(),
+              composition.editCount(),
+              composition.bytes().length);
+    }
   }
 
   private static byte[] encodeContent(byte[] ranges, Difference.Composition composition) {
@@ -98,7 +106,7 @@ public final class KeptComposition {
         isLost = true;
         return null;
       }
-      summary = new Summary(ranges, composed.countCounters(), editCount);
+      summary = new Summary(ranges, composed.countCounters(), editCount, bytes.length);
       return new Difference.Composition(composed.toEditRange(), editCount, bytes);
     } catch (NoSuchFileException | StorageException | MalformedDataException e) {
       isLost = true;
@@ -122,13 +130,18 @@ public final class KeptComposition {
     return composition;
   }
 
-  /** Returns whether {@code other} combines the logs of this composition with further ones. */
+  /** Returns whether {@code other} combines the edits of this composition with further ones. */
   boolean isCombinedIn(KeptComposition other) {
-    return name.part() == KeptCompositions.WHOLE_PART
-        && other.name.part() == KeptCompositions.WHOLE_PART
-        && other.name.number() <= name.number()
-        && name.lastNumber() <= other.name.lastNumber()
-        && !other.name.equals(name);
+    FileNames.Numbered outer = other.name;
+    return !KeptCompositions.isReceived(name)
+        && !KeptCompositions.isReceived(outer)
+        && isInOrder(outer.number(), outer.part(), name.number(), name.part())
+        && isInOrder(name.lastNumber(), name.lastPart(), outer.lastNumber(), outer.lastPart())
+        && !outer.equals(name);
+  }
+
+  private static boolean isInOrder(long firstLog, int firstPart, long secondLog, int secondPart) {
+    return firstLog < secondLog || (firstLog == secondLog && firstPart <= secondPart);
   }
 
   boolean isLost() {

@@ -21,8 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The compositions of a peer's recent edits, so that a heal need not wait for composing. A received
- * one is kept as it came. A log is composed when it is archived, and small neighbours are composed
- * with each other. The oldest files are deleted, except those whose history is missing.
+ * one is kept as it came. A log is composed in small pieces when it is archived, and neighbours are
+ * combined in <i>tiers</i> of growing size, so that a backlog can start with small compositions and
+ * go on with large ones. The oldest files are deleted, except those whose history is missing.
  *
  * <p>Any thread may add and list compositions; one worker at a time changes the files.
  */
@@ -41,24 +42,21 @@ public final class KeptCompositions {
 
   private static final int MAX_FILE_COUNT = 512;
 
-  /**
-   * A wider one saves few bytes, and a receiver can neither merge nor relay it until it is whole.
-   */
-  private static final long MAX_COMBINED_BYTES = 768 << 10;
+  /** Each step is composed once more for each tier above its piece. */
+  private static final int TIER_SIZE_RATIO = 5;
 
-  /**
-   * A kept composition of edits may be this many times as large as one that a receiver waits for.
-   */
-  private static final int PIECE_SIZE_FACTOR = 5;
-
-  private static final int MIN_COMBINED_COUNT = 3;
+  /** The highest tier has the policy's {@code maxEditBytes}. */
+  private static final int TIER_COUNT = 4;
 
   private final Disk disk;
 
   private final List<KeptComposition> compositions = new CopyOnWriteArrayList<>();
 
-  /** Covers the latest logs, between which there is no gap. */
+  /** Covers the latest edits without a gap, up to the end of {@link #composedSequence}. */
   private final List<KeptComposition> combinable = new ArrayList<>();
+
+  /** The latest log, if all its files were written; otherwise negative. */
+  private long composedSequence = Long.MIN_VALUE;
 
   public KeptCompositions(Disk disk) {
     this.disk = disk;
@@ -101,8 +99,7 @@ public final class KeptCompositions {
 
   /** Keeps a composition that added {@code gained} after the log {@code sequence}. */
   public void addReceived(long sequence, SiteRanges gained, Difference.Composition composition) {
-    replace(
-        new KeptComposition(createName(sequence, sequence, RECEIVED_PART), gained, composition));
+    replace(new KeptComposition(createName(sequence, RECEIVED_PART), gained, composition));
   }
 
   /**
@@ -118,31 +115,34 @@ public final class KeptCompositions {
         kept.writeFile(disk);
       }
     }
-    if (followsGap
-        || combinable.isEmpty()
-        || combinable.getLast().name.lastNumber() != sequence - 1) {
+    if (followsGap || composedSequence != sequence - 1) {
       combinable.clear();
     }
+    composedSequence = Long.MIN_VALUE;
     Composer composer = new Composer();
     int part = RECEIVED_PART;
+    // In a heal, each of many logs has a few edits between two gaps.
+    int minFirstEditCount = followsGap ? policy.minEditCount() : 1;
     for (int block = 0; block < log.summaries().size(); block++) {
       for (Edit edit : log.readBlock(disk, block)) {
-        if (policy.isSentAlone(edit)
-            || composer.getEditBytes() >= (long) PIECE_SIZE_FACTOR * policy.maxEditBytes()) {
-          keepPiece(createName(sequence, sequence, ++part), composer, policy);
+        if (policy.isSentAlone(edit) || composer.getEditBytes() >= policy.maxEditBytes() / 2) {
+          keepPiece(createName(sequence, ++part), composer, minFirstEditCount, policy);
           composer = new Composer();
         }
-        if (!policy.isSentAlone(edit)) {
+        if (policy.isSentAlone(edit)) {
+          combinable.clear();
+          minFirstEditCount = policy.minEditCount();
+        } else {
           composer.addEdit(edit);
         }
       }
     }
-    if (part > RECEIVED_PART || followsGap) {
-      keepPiece(createName(sequence, sequence, part + 1), composer, policy);
-    } else {
-      combinable.add(keep(createName(sequence, sequence, WHOLE_PART), composer));
-      combineLatest(policy);
-    }
+    keepPiece(
+        createName(sequence, part == RECEIVED_PART ? WHOLE_PART : part + 1),
+        composer,
+        minFirstEditCount,
+        policy);
+    composedSequence = sequence;
   }
 
   /** Deletes the oldest files above the limits, but none that fills one of {@code gaps}. */
@@ -154,7 +154,8 @@ public final class KeptCompositions {
     long totalBytes = 0;
     int fileCount = 0;
     for (KeptComposition kept : files) {
-      if (totalBytes > MAX_RECENT_BYTES && files.stream().anyMatch(kept::isCombinedIn)) {
+      boolean isRecent = totalBytes <= MAX_RECENT_BYTES && fileCount <= MAX_FILE_COUNT / 2;
+      if (!isRecent && files.stream().anyMatch(kept::isCombinedIn)) {
         delete(kept);
         continue;
       }
@@ -165,24 +166,17 @@ public final class KeptCompositions {
     }
   }
 
-  /** Combines by size tiers, so each step is composed again a logarithmic number of times. */
-  private void combineLatest(CompositionPolicy policy) throws IOException {
+  /** Combines the latest compositions below half of {@code tierBytes}, once they fill it. */
+  private void combineLatest(long tierBytes, CompositionPolicy policy) throws IOException {
     int start = combinable.size();
     long byteCount = 0;
-    for (int index = start - 1; index >= 0; index--) {
-      long size = combinable.get(index).measureFile(disk);
-      if (byteCount + size > MAX_COMBINED_BYTES) {
-        combinable.subList(0, index + 1).clear();
-        start -= index + 1;
-        break;
-      }
-      start = size <= byteCount ? index : start;
-      byteCount += size;
+    while (start > 0 && combinable.get(start - 1).measureFile(disk) < tierBytes / 2) {
+      byteCount += combinable.get(--start).measureFile(disk);
     }
-    List<KeptComposition> inputs = combinable.subList(start, combinable.size());
-    if (inputs.size() < MIN_COMBINED_COUNT) {
+    if (start == combinable.size() || byteCount < tierBytes) {
       return;
     }
+    List<KeptComposition> inputs = combinable.subList(start, combinable.size());
     Composer composer = new Composer();
     List<KeptComposition> superseded = new ArrayList<>();
     for (KeptComposition input : inputs) {
@@ -197,20 +191,32 @@ public final class KeptCompositions {
         superseded.add(input);
       }
     }
+    FileNames.Numbered first = inputs.getFirst().name;
+    FileNames.Numbered last = inputs.getLast().name;
     KeptComposition combined =
         keep(
-            createName(
-                inputs.getFirst().name.number(), inputs.getLast().name.lastNumber(), WHOLE_PART),
+            new FileNames.Numbered(
+                first.kind(), first.number(), first.part(), last.lastNumber(), last.lastPart(), 0),
             composer);
     inputs.clear();
     combinable.add(combined);
     superseded.forEach(this::delete);
   }
 
-  private void keepPiece(FileNames.Numbered name, Composer composer, CompositionPolicy policy)
+  /** A piece with fewer than {@code minFirstEditCount} edits is kept only behind another. */
+  private void keepPiece(
+      FileNames.Numbered name, Composer composer, int minFirstEditCount, CompositionPolicy policy)
       throws IOException {
-    if (composer.getEditCount() >= policy.minEditCount()) {
-      var _ = keep(name, composer);
+    if (composer.getEditCount() < (combinable.isEmpty() ? minFirstEditCount : 1)) {
+      return;
+    }
+    combinable.add(keep(name, composer));
+    for (int tier = TIER_COUNT - 1; tier >= 0; tier--) {
+      combineLatest(policy.maxEditBytes() / Math.powExact(TIER_SIZE_RATIO, tier), policy);
+    }
+    if (!combinable.isEmpty()
+        && combinable.getLast().measureFile(disk) >= policy.maxEditBytes() / 2) {
+      combinable.clear();
     }
   }
 
@@ -234,7 +240,7 @@ public final class KeptCompositions {
     DiskFiles.deleteQuietly(disk, kept.name.toString());
   }
 
-  private static FileNames.Numbered createName(long first, long last, int part) {
-    return new FileNames.Numbered(FileNames.Kind.COMPOSED, first, part, last, part, 0);
+  private static FileNames.Numbered createName(long sequence, int part) {
+    return new FileNames.Numbered(FileNames.Kind.COMPOSED, sequence, part, sequence, part, 0);
   }
 }
