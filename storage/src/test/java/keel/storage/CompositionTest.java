@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -272,6 +273,64 @@ class CompositionTest {
 
     assertThat(catchUp(origin, laptop)).extracting(Difference::editCount).containsExactly(45);
     assertSameState(laptop, origin);
+  }
+
+  @Test
+  void backlogStartsWithSmallPartsAndGoesOnWithCombinedOnesThatDoNotOverlap() {
+    Replica laptop = joinWithHistory(origin, laptopDisk);
+    for (int log = 0; log < 4; log++) {
+      saveInserts(runtime, origin, 2500);
+      runtime.await(origin.writeCheckpoint());
+    }
+
+    List<Integer> editCounts = catchUp(origin, laptop).stream().map(Difference::editCount).toList();
+
+    assertThat(editCounts.stream().mapToInt(Integer::intValue).sum()).isEqualTo(10_000);
+    assertThat(editCounts.getFirst() * 5).isLessThan(Collections.max(editCounts));
+    assertSameState(laptop, origin);
+  }
+
+  @Test
+  void noEditsAreSentBetweenCompositions() {
+    Replica receiver = joinWithHistory(origin, laptopDisk);
+    for (Replica laptop :
+        Stream.generate(() -> joinWithHistory(origin, new MemoryDisk())).limit(3).toList()) {
+      saveInserts(runtime, laptop, 40);
+      catchUp(laptop, receiver);
+      saveInserts(runtime, laptop, 5);
+      catchUp(laptop, origin); // The receiver holds most of it, so it is sent alone.
+      saveInserts(runtime, origin, 1);
+    }
+
+    List<Difference> steps = catchUp(origin, receiver);
+
+    assertThat(steps.subList(0, steps.size() - 1))
+        .hasSizeGreaterThanOrEqualTo(3)
+        .hasOnlyElementsOfType(Difference.Composition.class);
+    assertSameState(receiver, origin);
+  }
+
+  @Test
+  void checkpointWaitsForAMergeThatOutlastsItsDelay() {
+    runtime.await(joinWithHistory(origin, laptopDisk).close());
+    Replica laptop =
+        Fixtures.openDirectory(laptopDisk)
+            .open(runtime.createEnvironment(new CheckpointPolicy(10, 1 << 20, 8000, 20_000)));
+    laptop.runMaintenance();
+    runtime.runAllTasks();
+    saveInserts(runtime, laptop, 20);
+    saveInserts(runtime, origin, 20);
+    CompletableFuture<Void> merged =
+        laptop.mergeComposition(readCompositions(origin, laptop.getSendableVersion()).getFirst());
+
+    for (int second = 0; second < 10; second++) {
+      runtime.nowMillis += 1000;
+      laptop.runMaintenance();
+    }
+    runtime.await(merged);
+    runtime.runAllTasks();
+
+    assertThat(laptop.getDocument().getChangedNodeCount()).isGreaterThanOrEqualTo(40);
   }
 
   @Test

@@ -8,9 +8,11 @@ import java.util.function.BooleanSupplier;
 import keel.core.ArchiveUnavailableException;
 import keel.core.Difference;
 import keel.core.Edit;
+import keel.core.EditRange;
 import keel.core.MalformedDataException;
 import keel.core.Version;
 import keel.replication.version.Counters;
+import keel.replication.version.EditRanges;
 import keel.replication.wire.Connection;
 import keel.replication.wire.Context;
 import keel.replication.wire.Timer;
@@ -39,6 +41,9 @@ public final class Merger {
 
   /** Forwarded compositions use no credit, so they are dropped behind this many queued edits. */
   private static final int MAX_FORWARDED_EDIT_COUNT = 1 << 21;
+
+  /** A forwarded composition may have this many times the ids that this peer lacks of it. */
+  private static final int MAX_FORWARDED_OVERHEAD = 4;
 
   public final MergeQueue queue;
 
@@ -210,7 +215,10 @@ public final class Merger {
         || queue.getEditCount() >= MAX_FORWARDED_EDIT_COUNT) {
       return false;
     }
-    if (!Counters.copyOf(forwarded.composition().range().to()).isCoveredBy(held)) {
+    EditRange range = forwarded.composition().range();
+    // For a few missing edits, every further peer would merge the whole composition too.
+    if (EditRanges.countIds(EditRanges.subtract(range.to(), held)) * MAX_FORWARDED_OVERHEAD
+        > EditRanges.countIds(range)) {
       context.trace("is forwarded a composition by", source);
       var _ = queue.addEntry(forwarded.composition(), forwarded.bounds(), null);
     }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import keel.core.ByteReader;
 import keel.core.Edit;
 import keel.replication.AddressStore;
 import keel.replication.Link;
@@ -14,6 +15,7 @@ import keel.replication.LinkListener;
 import keel.replication.PeerAddress;
 import keel.replication.ReplicationListener;
 import keel.replication.engine.Replicator;
+import keel.replication.transfer.TransferKind;
 import keel.replication.wire.MessageType;
 import keel.simulator.network.SimulatedLink;
 import keel.simulator.network.SimulatedNetwork;
@@ -27,6 +29,10 @@ final class SimulatedPeer extends SimulatedProcess implements AddressStore, Repl
   final FakeReplica replica;
   final Replicator replicator;
   int connectCount;
+
+  /** The requests for state that have reached other peers. */
+  int stateRequestCount;
+
   final List<String> warnings = new ArrayList<>();
   final List<String> divergences = new ArrayList<>();
   final List<byte[]> ephemeralPayloads = new ArrayList<>();
@@ -109,6 +115,11 @@ final class SimulatedPeer extends SimulatedProcess implements AddressStore, Repl
         && peer.sendsOnlyHeartbeats
         && !CONTROL_TYPES.contains(type)) {
       return;
+    }
+    if (type == MessageType.REQUEST && sender instanceof SimulatedPeer peer) {
+      ByteReader request = new ByteReader(frame, 1, frame.length);
+      var _ = request.readVarint();
+      peer.stateRequestCount += request.readByte() == TransferKind.STATE.ordinal() ? 1 : 0;
     }
     if (dropsRequests && frame[0] == MessageType.REQUEST.ordinal()) {
       return;
