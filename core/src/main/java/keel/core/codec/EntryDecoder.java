@@ -1,5 +1,6 @@
 package keel.core.codec;
 
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -27,7 +28,10 @@ import org.jspecify.annotations.Nullable;
 abstract class EntryDecoder {
   static final int CONFLICT_COUNT_BITS = 27;
 
+  private static final int INITIAL_ID_COUNT = 256;
+  private static final int MAX_INSERTION_SORT_COUNT = 32;
   private static final int[] NO_KEY = {};
+  private static final Entry.Crossing.Cause[] CAUSES = Entry.Crossing.Cause.values();
   private static final Entry.Tombstone.RemovalOrder[] REMOVAL_ORDERS =
       Entry.Tombstone.RemovalOrder.values();
 
@@ -104,28 +108,59 @@ abstract class EntryDecoder {
   private Entry readScope(Entry entry) {
     int header = readInt(Integer.MAX_VALUE);
     Extent extent =
-        new Extent(
-            (header & EntryEncoder.HAS_CHILD_END) == 0 ? null : readKey(),
-            (header & EntryEncoder.HAS_TEXT_END) == 0 ? null : readKey());
-    LongArrayList ids = new LongArrayList();
-    while (ids.size() < header >> EntryEncoder.SCOPE_ID_SHIFT) {
-      ids.add(readId());
+        (header & (EntryEncoder.HAS_CHILD_END | EntryEncoder.HAS_TEXT_END)) == 0
+            ? Extent.UNBOUNDED
+            : new Extent(
+                (header & EntryEncoder.HAS_CHILD_END) == 0 ? null : readKey(),
+                (header & EntryEncoder.HAS_TEXT_END) == 0 ? null : readKey());
+    long[] ids = sortIds(readIds(header >> EntryEncoder.SCOPE_ID_SHIFT));
+    // A switch on the type would be a chain of method handles in the first compiler tier.
+    if (entry instanceof Entry.Placement placement) {
+      return placement.withScope(extent, ids);
     }
-    ids.sort(null);
+    if (entry instanceof Entry.DeleteMarker marker) {
+      return marker.withScope(extent, ids, (header & EntryEncoder.IS_WEAK) != 0);
+    }
     return switch (entry) {
-      case Entry.Placement placement -> placement.withScope(extent, ids.toLongArray());
-      case Entry.DeleteMarker marker ->
-          marker.withScope(extent, ids.toLongArray(), (header & EntryEncoder.IS_WEAK) != 0);
-      case Entry.Value value when ids.size() == 1 -> value.withIds(value.id(), ids.getLong(0));
+      case Entry.Value value when ids.length == 1 -> value.withIds(value.id(), ids[0]);
       case Entry.Skip skip -> new Entry.Skip(skip.id(), skip.placementId(), extent);
       case Entry.UndoMarker marker -> new Entry.UndoMarker(marker.id(), marker.node(), extent);
-      case Entry.Boundary boundary when ids.size() == 1 ->
+      case Entry.Boundary boundary when ids.length == 1 ->
           new Entry.Boundary(
-              boundary.id(), boundary.kind(), boundary.key(), boundary.member(), ids.getLong(0));
+              boundary.id(), boundary.kind(), boundary.key(), boundary.member(), ids[0]);
       default ->
           throw new MalformedDataException(
-              "entry of kind " + entry.kind() + " with a scope of " + ids.size() + " ids");
+              "entry of kind " + entry.kind() + " with a scope of " + ids.length + " ids");
     };
+  }
+
+  /** The input may end long before {@code count} ids, so the array grows as they are read. */
+  private long[] readIds(int count) {
+    long[] ids = count == 0 ? LongArrays.EMPTY_ARRAY : new long[Math.min(count, INITIAL_ID_COUNT)];
+    for (int index = 0; index < count; index++) {
+      if (index == ids.length) {
+        ids = Arrays.copyOf(ids, (int) Math.min(count, 2L * index));
+      }
+      ids[index] = readId();
+    }
+    return ids;
+  }
+
+  /** Stored ids already ascend, and most received lists are short. */
+  private static long[] sortIds(long[] ids) {
+    for (int count = 1; count < ids.length; count++) {
+      long id = ids[count];
+      int index = count;
+      if (count > MAX_INSERTION_SORT_COUNT && ids[index - 1] > id) {
+        Arrays.sort(ids);
+        break;
+      }
+      for (; index > 0 && ids[index - 1] > id; index--) {
+        ids[index] = ids[index - 1];
+      }
+      ids[index] = id;
+    }
+    return ids;
   }
 
   private Entry readFields(EntryKind kind) {
@@ -226,8 +261,7 @@ abstract class EntryDecoder {
     long parent = readId();
     long placementId = readId();
     int generation = readInt(Integer.MAX_VALUE - 1);
-    Entry.Crossing.Cause[] causes = Entry.Crossing.Cause.values();
-    int header = readInt((causes.length << EntryEncoder.CAUSE_SHIFT) - 1);
+    int header = readInt((CAUSES.length << EntryEncoder.CAUSE_SHIFT) - 1);
     KeyRange range =
         new KeyRange(
             (header & EntryEncoder.HAS_LOWER_BOUND) == 0 ? null : readKey(),
@@ -238,13 +272,12 @@ abstract class EntryDecoder {
         parent,
         placementId,
         generation,
-        causes[header >> EntryEncoder.CAUSE_SHIFT],
+        CAUSES[header >> EntryEncoder.CAUSE_SHIFT],
         range);
   }
 
   private Entry readSeenOrder(long id) {
-    long[] anchors = new long[2 * readCount()];
-    Arrays.setAll(anchors, _ -> readId());
+    long[] anchors = readIds(2 * readCount());
     return new Entry.SeenOrder(id, anchors, readContext(), readContext(), readInt(1) == 1);
   }
 
@@ -357,12 +390,7 @@ abstract class EntryDecoder {
   }
 
   final long[] readContext() {
-    long[] context = new long[readCount()];
-    for (int index = 0; index < context.length; index++) {
-      context[index] = readId();
-    }
-    Arrays.sort(context);
-    return context;
+    return sortIds(readIds(readCount()));
   }
 
   final Map<String, String> readAttributes() {

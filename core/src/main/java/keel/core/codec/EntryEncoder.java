@@ -56,6 +56,15 @@ abstract class EntryEncoder {
   static final int HAS_UPPER_BOUND = 2;
   static final int CAUSE_SHIFT = 2;
 
+  /** The kinds of entries that can have a scope. */
+  private static final long SCOPED_MASK =
+      EntryKind.selectMask(
+          kind ->
+              kind.isRanged()
+                  || kind.isBoundary()
+                  || kind == EntryKind.LABEL
+                  || kind == EntryKind.ATTRIBUTE);
+
   private static final int[] NO_KEY = {};
 
   private int[] previousKey = NO_KEY;
@@ -136,15 +145,37 @@ abstract class EntryEncoder {
 
   /** As {@link #writeEntry(Entry)}, with {@code flags} in the tag. */
   final void writeEntry(Entry entry, int flags) {
-    if (SharedEntryEncoder.mayShare(entry) && tryWriteShared(entry)) {
-      return;
+    EntryKind kind = Entry.getKind(entry);
+    int tag = encodeKindOrdinal(kind.ordinal()) | flags;
+    if ((kind.getMask() & SCOPED_MASK) != 0) {
+      writeScopedEntry(entry, kind, tag);
+    } else if (!SharedEntryEncoder.mayShare(entry, kind) || !tryWriteShared(entry)) {
+      writeEntryTag(tag);
+      writeFields(entry, kind);
     }
-    Extent extent = entry instanceof Entry.Ranged ranged ? ranged.extent() : Extent.UNBOUNDED;
-    long[] ids = getScopeIds(entry);
-    boolean isWeak = entry instanceof Entry.DeleteMarker marker && marker.isWeak();
+  }
+
+  private void writeScopedEntry(Entry entry, EntryKind kind, int tag) {
+    Extent extent = Extent.UNBOUNDED;
+    long[] ids = LongArrays.EMPTY_ARRAY;
+    boolean isWeak = false;
+    if (entry instanceof Entry.Placement placement) {
+      extent = placement.extent();
+      ids = placement.seen();
+    } else if (entry instanceof Entry.Value value) {
+      ids = value.origin() == value.id() ? ids : new long[] {value.origin()};
+    } else if (entry instanceof Entry.DeleteMarker marker) {
+      extent = marker.extent();
+      ids = marker.nodes();
+      isWeak = marker.isWeak();
+    } else if (entry instanceof Entry.Boundary boundary) {
+      ids = boundary.isPermanent() ? ids : new long[] {boundary.owner()};
+    } else {
+      extent = ((Entry.Ranged) entry).extent();
+    }
     boolean hasScope = isWeak || !extent.isUnbounded() || ids.length > 0;
-    writeEntryTag(encodeKindOrdinal(entry.kind().ordinal()) | flags | (hasScope ? HAS_SCOPE : 0));
-    writeFields(entry);
+    writeEntryTag(hasScope ? tag | HAS_SCOPE : tag);
+    writeFields(entry, kind);
     if (hasScope) {
       writeScope(extent, ids, isWeak);
     }
@@ -156,19 +187,6 @@ abstract class EntryEncoder {
     boolean isWritten = shared.tryWriteEntry(entry);
     sharedEntries = shared.isFull() ? null : shared;
     return isWritten;
-  }
-
-  private static long[] getScopeIds(Entry entry) {
-    if (entry instanceof Entry.Placement placement) {
-      return placement.seen();
-    }
-    if (entry instanceof Entry.Boundary boundary && !boundary.isPermanent()) {
-      return new long[] {boundary.owner()};
-    }
-    if (entry instanceof Entry.Value value && value.origin() != value.id()) {
-      return new long[] {value.origin()};
-    }
-    return entry instanceof Entry.DeleteMarker marker ? marker.nodes() : LongArrays.EMPTY_ARRAY;
   }
 
   /** Writes the components that format 1 lacks: the count of ids with flags, ends, and ids. */
@@ -191,9 +209,8 @@ abstract class EntryEncoder {
     }
   }
 
-  private void writeFields(Entry entry) {
-    EntryKind kind = entry.kind();
-    writeId(entry.id());
+  private void writeFields(Entry entry, EntryKind kind) {
+    writeId(Entry.getId(entry));
     // A switch on the type would be a chain of method handles in the first compiler tier.
     switch (kind) {
       case TARGET, ORIGIN, INITIAL -> writePlacement((Entry.Placement) entry);

@@ -1,5 +1,6 @@
 package keel.core.codec;
 
+import keel.core.state.EntryKind;
 import it.unimi.dsi.fastutil.Hash;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
@@ -54,8 +55,8 @@ final class SharedEntryEncoder {
   }
 
   /** Returns false if {@code entry} always has the plain form. */
-  static boolean mayShare(Entry entry) {
-    return switch (Entry.getKind(entry)) {
+  static boolean mayShare(Entry entry, EntryKind kind) {
+    return switch (kind) {
       case TEXT_HEAD -> ((Entry.TextHead) entry).context().length >= MIN_ELEMENT_COUNT;
       case TEXT_GAP -> true;
       case TEXT_SIDE -> ((Entry.TextSides) entry).sides().size() >= MIN_SIDE_COUNT;

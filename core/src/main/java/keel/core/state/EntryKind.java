@@ -1,5 +1,8 @@
 package keel.core.state;
 
+import java.util.Arrays;
+import java.util.function.Predicate;
+
 /** The lists of a node, in the order in which its entry array holds them. The order is stored. */
 public enum EntryKind {
   TARGET,
@@ -69,6 +72,11 @@ public enum EntryKind {
 
   public static EntryKind fromOrdinal(int ordinal) {
     return VALUES[ordinal];
+  }
+
+  /** Returns the mask of the kinds that pass {@code test}. */
+  public static long selectMask(Predicate<EntryKind> test) {
+    return Arrays.stream(VALUES).filter(test).mapToLong(EntryKind::getMask).sum();
   }
 
   public long getMask() {
