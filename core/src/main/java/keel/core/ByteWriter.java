@@ -16,6 +16,11 @@ public final class ByteWriter {
     return size;
   }
 
+  /** Returns the array that starts with the content. A later write may change or replace it. */
+  public byte[] getArray() {
+    return bytes;
+  }
+
   /** Discards the content and keeps the capacity. */
   public void clear() {
     size = 0;

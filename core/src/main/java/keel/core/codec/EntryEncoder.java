@@ -155,6 +155,7 @@ abstract class EntryEncoder {
     }
   }
 
+  @SuppressWarnings("IfChainToSwitch") // See writeFields.
   private void writeScopedEntry(Entry entry, EntryKind kind, int tag) {
     Extent extent = Extent.UNBOUNDED;
     long[] ids = LongArrays.EMPTY_ARRAY;

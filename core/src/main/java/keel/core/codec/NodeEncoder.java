@@ -1,6 +1,7 @@
 package keel.core.codec;
 
 import java.util.List;
+import keel.core.ByteWriter;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.Node;
@@ -65,6 +66,11 @@ public final class NodeEncoder extends ByteEntryEncoder {
   }
 
   public byte[] encode(Node node) {
+    return encodeToBuffer(node).toByteArray();
+  }
+
+  /** As {@link #encode}, without a copy. The result is valid until the next call. */
+  public ByteWriter encodeToBuffer(Node node) {
     reset(node.id);
     latestId = node.id;
     otherId = PackedIds.NONE;
@@ -112,7 +118,7 @@ public final class NodeEncoder extends ByteEntryEncoder {
     if (hasRuns) {
       runEncoder.writeRuns(node.text.getRuns());
     }
-    return output.toByteArray();
+    return output;
   }
 
   /**

@@ -1,6 +1,5 @@
 package keel.core.codec;
 
-import keel.core.state.EntryKind;
 import it.unimi.dsi.fastutil.Hash;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
@@ -11,6 +10,7 @@ import java.util.function.BiPredicate;
 import java.util.function.ToIntFunction;
 import keel.core.Mark;
 import keel.core.state.Entry;
+import keel.core.state.EntryKind;
 import keel.core.state.HiddenSide;
 import keel.core.state.OrderKeys;
 import keel.core.state.Run;

@@ -40,9 +40,7 @@ public final class BulkMerge {
    */
   public void mergeBlocks(Consumer<CompositionMerge> runner) {
     List<List<EncodedComposition>> groups = CompositionGroups.divideCompositions(pending.get());
-    if (groups.size() == 1) { // Each further group returns to the hot nodes of the earlier ones.
-      fork.nodes.minimizeCache();
-    }
+    fork.nodes.minimizeCache();
     fork.records.startScan();
     for (List<EncodedComposition> group : groups) {
       runner.accept(new CompositionMerge(fork, group));

@@ -82,6 +82,11 @@ final class ChangedRecords {
   }
 
   void put(long id, byte[] record) {
+    put(id, record, record.length);
+  }
+
+  /** Copies the record that is the first {@code length} bytes of {@code source}. */
+  void put(long id, byte[] source, int length) {
     long[] leaf = getWritableLeaf(id);
     int slot = getSlot(leaf, id);
     if (!hasId(leaf, id)) {
@@ -90,7 +95,7 @@ final class ChangedRecords {
       leaf[0] |= 1L << id;
       size++;
     }
-    leaf[slot] = arena.replaceRecord(leaf[slot], record);
+    leaf[slot] = arena.replaceRecord(leaf[slot], source, length);
   }
 
   /** Returns the records that were written after {@code earlier} was copied, in a new arena. */

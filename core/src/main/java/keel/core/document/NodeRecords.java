@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.Objects;
 import keel.core.ArchiveUnavailableException;
 import keel.core.ByteReader;
+import keel.core.ByteWriter;
 import keel.core.NodeStore;
 import keel.core.RecordCursor;
 import keel.core.codec.NodeDecoder;
@@ -152,7 +153,8 @@ final class NodeRecords implements NodeBacking {
     decoded.remove(node.id);
     int elementCount = DecodedRecord.countElements(node);
     if (elementCount < DecodedRecord.MIN_ELEMENT_COUNT) {
-      changes.put(node.id, encoder.encode(node));
+      ByteWriter record = encoder.encodeToBuffer(node);
+      changes.put(node.id, record.getArray(), record.size());
     } else {
       saveDecoded(node.id, new DecodedRecord(node, elementCount, header.symbols));
     }

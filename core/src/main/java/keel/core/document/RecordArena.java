@@ -33,22 +33,25 @@ final class RecordArena {
     return copy;
   }
 
-  /** Stores the non-empty {@code record}, and may free the one at {@code previousAddress}. */
-  long replaceRecord(long previousAddress, byte[] record) {
+  /**
+   * Copies the first {@code length} bytes of {@code source}, at least one, and may free the record
+   * at {@code previousAddress}.
+   */
+  long replaceRecord(long previousAddress, byte[] source, int length) {
     if (getLength(previousAddress) == 0) {
-      slabs[getSlabIndex(previousAddress)] = record;
+      slabs[getSlabIndex(previousAddress)] = Arrays.copyOf(source, length);
       return previousAddress;
     }
-    if (record.length > MAX_PACKED_BYTES) {
-      return packAddress(addSlab(record), 0, 0);
+    if (length > MAX_PACKED_BYTES) {
+      return packAddress(addSlab(Arrays.copyOf(source, length)), 0, 0);
     }
-    if (record.length > SLAB_BYTES - openOffset) {
+    if (length > SLAB_BYTES - openOffset) {
       openIndex = addSlab(new byte[SLAB_BYTES]);
       openOffset = 0;
     }
-    System.arraycopy(record, 0, slabs[openIndex], openOffset, record.length);
-    openOffset += record.length;
-    return packAddress(openIndex, openOffset - record.length, record.length);
+    System.arraycopy(source, 0, slabs[openIndex], openOffset, length);
+    openOffset += length;
+    return packAddress(openIndex, openOffset - length, length);
   }
 
   /** The result must not be modified. */

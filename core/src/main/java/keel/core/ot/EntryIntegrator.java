@@ -24,10 +24,13 @@ final class EntryIntegrator {
     this.observer = observer;
   }
 
-  void insertEntry(Node node, Entry entry) {
-    int index = findInsertionIndex(node, entry, Entry.getKind(entry));
+  /** Returns the kind of {@code entry}. */
+  EntryKind insertEntry(Node node, Entry entry) {
+    EntryKind kind = Entry.getKind(entry);
+    int index = findInsertionIndex(node, entry, kind);
     node.insertEntry(index, entry);
     reportStep(true, node, index, entry);
+    return kind;
   }
 
   /**

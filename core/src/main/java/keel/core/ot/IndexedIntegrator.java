@@ -81,15 +81,21 @@ public final class IndexedIntegrator implements StepSink {
 
   @Override
   public void insertEntry(long nodeId, Entry entry) {
-    Node node = touchNode(nodeId);
+    insertEntry(touchNode(nodeId), entry);
+  }
+
+  private void insertEntry(Node node, Entry entry) {
     checkReferences(node, entry);
-    entries.insertEntry(node, entry);
-    tree.onEntryInserted(node, entry.kind(), entry.id());
+    tree.onEntryInserted(node, entries.insertEntry(node, entry), Entry.getId(entry));
   }
 
   /** As {@link #insertEntry} for each of {@code added}, whose ids differ. It reorders them. */
   void insertEntries(Node node, List<Entry> added) {
     nodes.touch(node);
+    if (added.size() == 1) {
+      insertEntry(node, added.get(0));
+      return;
+    }
     for (int index = 0; index < added.size(); index++) {
       checkReferences(node, added.get(index));
     }

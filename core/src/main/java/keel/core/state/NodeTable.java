@@ -1,5 +1,6 @@
 package keel.core.state;
 
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -26,8 +27,8 @@ public final class NodeTable extends NodeSource {
   private static final int MAX_SMALL_ELEMENT_COUNT = 8;
   private static final int MAX_SMALL_TEXT_LENGTH = 512;
 
-  /** A minimized cache grows by one node for this many entries in a record that it decodes. */
-  private static final int ENTRIES_PER_ADDED_NODE = 128;
+  /** A minimized cache protects a node at this load. See journal/merge-cpu.md. */
+  private static final int MIN_REPEATED_LOAD_COUNT = 3;
 
   public final PendingStates pendingStates;
 
@@ -43,7 +44,9 @@ public final class NodeTable extends NodeSource {
 
   private final ArrayList<Node> touchedNodes = new ArrayList<>();
 
-  private int protectedCapacity = PROTECTED_CAPACITY;
+  /** In a minimized cache, the loads of each ancestor or large node since it was last protected. */
+  private @Nullable Long2IntOpenHashMap loadCounts;
+
   private int transactionNumber;
   private int unsavedCount;
   private int visitStamp;
@@ -70,14 +73,7 @@ public final class NodeTable extends NodeSource {
     node = backing.loadNode(id);
     if (node != null) {
       cache.put(id, node);
-      boolean isProtected = isAncestor || isLikelyReused(node);
-      enqueueNode(node, isProtected ? protectedQueue : probationQueue);
-      if (isProtected) {
-        protectedCapacity =
-            Math.min(
-                PROTECTED_CAPACITY,
-                protectedCapacity + countEntries(node) / ENTRIES_PER_ADDED_NODE);
-      }
+      enqueueNode(node, admitNode(node, isAncestor) ? protectedQueue : probationQueue);
       if (pendingStates.contains(id)) {
         touch(node);
         pendingStates.moveTo(node);
@@ -262,11 +258,13 @@ public final class NodeTable extends NodeSource {
   }
 
   /**
-   * From now on keeps few nodes between transactions, as in a scan that seldom returns to one. The
-   * cache grows again if the ancestors are costly to decode, as after months of moves.
+   * From now on keeps only the nodes that are loaded repeatedly, as in a scan that seldom returns
+   * to one. A kept node outlives a collection, which costs more than decoding it twice.
    */
   public void minimizeCache() {
-    protectedCapacity = PROBATION_CAPACITY;
+    if (loadCounts == null) {
+      loadCounts = new Long2IntOpenHashMap();
+    }
   }
 
   /** Hands every node back to the backing. No transaction may be open. */
@@ -291,8 +289,19 @@ public final class NodeTable extends NodeSource {
     endTransaction();
   }
 
-  private boolean isLikelyReused(Node node) {
-    return isCostlyToLoad(node) && backing.wasSavedRecently(node.id);
+  /** Returns whether the newly loaded {@code node} is to be protected. */
+  private boolean admitNode(Node node, boolean isAncestor) {
+    if (!isAncestor && !isCostlyToLoad(node)) {
+      return false;
+    }
+    if (loadCounts == null) {
+      return isAncestor || backing.wasSavedRecently(node.id);
+    }
+    boolean isRepeated = loadCounts.addTo(node.id, 1) + 1 >= MIN_REPEATED_LOAD_COUNT;
+    if (isRepeated) {
+      loadCounts.remove(node.id);
+    }
+    return isRepeated;
   }
 
   private static boolean isCostlyToLoad(Node node) {
@@ -310,7 +319,7 @@ public final class NodeTable extends NodeSource {
     touchedNodes.clear();
     pendingStates.clear();
     evictNodes(probationQueue, PROBATION_CAPACITY);
-    evictNodes(protectedQueue, protectedCapacity);
+    evictNodes(protectedQueue, PROTECTED_CAPACITY);
     if (visitStamp > Integer.MAX_VALUE / 2) {
       evictAllNodes(); // This clears the stamps, long before their counter can wrap.
     }

@@ -50,6 +50,17 @@ class NodeTableTest {
     assertThat(nodes.getUnsavedCount()).isEqualTo(8192);
   }
 
+  /** A node that is kept is promoted, so a scan would otherwise fill the old generation. */
+  @Test
+  void minimizedCacheKeepsOnlyNodesThatAreLoadedRepeatedly() {
+    nodes.minimizeCache();
+    changeAllNodes(200);
+    changeAllNodes(200);
+    assertThat(countCachedNodes()).isEqualTo(64);
+    changeAllNodes(200);
+    assertThat(countCachedNodes()).isBetween(8192L, 8192L + 64);
+  }
+
   private void changeAllNodes(int transactionSize) {
     for (int counter = 1; counter <= TOTAL_NODES; counter++) {
       nodes.touch(nodes.getNode(PackedIds.pack(1, counter)));
