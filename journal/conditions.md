@@ -34,6 +34,6 @@ seemed to have seen the move. Later runs found inserted and then joined or split
 In a chapter of 21,000 nodes, on a busy machine and in CPU time, marking it took 23 ms and the next listing of conflicts 45 ms. Inserts and moves of steps cost the same with and without the mark.
 The listing after a move of one of its 1,000 sections took 45 ms instead of 20 ms, because that changes an entry of the chapter, whose subtree is then walked.
 
-- A row has no `SeenOrder`, so a new row takes a concurrent mark of its table without a conflict. So do words that are typed in a paragraph.
+- A row has no `SeenOrder`, so its key tells whether it was positioned. Words that are typed in a paragraph take its concurrent mark without a conflict.
 - The undo of a move or deletion inside a node that is marked concurrently is a needless conflict: the withdrawn position is no longer stored.
-- A part is compared only with the node that was marked. If that is split and marked again, a concurrent part lacks the first mark silently; `ConditionTest` has it as an expected failure.
+- Runs at volume found [more ways in which a split loses a mark](bugs/split-loses-hull-mark-silently.md).

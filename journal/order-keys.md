@@ -142,7 +142,13 @@ Before the change it also failed on all three after a history of only four split
 at a distant key, and a concurrent block could lie between the two.
 Such a split now extends the author's block backwards, at any depth: it nests once, and then keeps its length.
 
-Not built: a conflict from `SeenOrder`, as a paragraph is empty when it is split off and so is no anchor; and constant depth for alternating authors, which needs a range of block digits.
+Not built: a conflict from `SeenOrder`, as a paragraph is empty when it is split off and so is no anchor.
+
+## Bounded depth for alternating authors
+
+The wrong guess was that this needs a range of block digits, and so a change of format. Above 500 segments nobody types under the next block any more,
+so all appended text leaves that block's key at the first segment in which it differs from the text's end. A new block can therefore open one segment
+further down, with a lower digit there. Its key is short again, and the depth cycles between about 5 and 500 segments.
 
 ## What remains
 

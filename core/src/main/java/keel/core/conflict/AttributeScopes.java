@@ -99,26 +99,56 @@ public final class AttributeScopes {
    * it. Values with which {@code second} has been joined before are no change.
    */
   public static boolean hasChangeOfOnePart(NodeSource nodes, Node first, Node second) {
-    for (String name : listDifferences(first, second)) {
-      if (wasJoinedWithValues(first, second, name)) {
-        continue;
-      }
-      if (ConditionRecords.NAMES.contains(name)
-          && second.isPart()
-          && !Joins.wasJoined(nodes, second)
-          && listScopes(first, name).stream()
-              .noneMatch(scope -> isUnseenPart(nodes, first, scope, second))) {
-        return true; // Also if the text before it has been joined to one with other conditions.
-      }
-      for (Node changed : List.of(first, second)) {
-        for (Entry.CrossingContext scope : listScopes(changed, name)) {
-          if (!isAcknowledged(second, scope) && !isUnseenPart(nodes, changed, scope, second)) {
-            return true;
-          }
+    return listDifferences(first, second).stream()
+        .anyMatch(name -> hasChangeOfOnePart(nodes, first, second, name));
+  }
+
+  /** As above, for one of the {@link #listDifferences differences}. */
+  public static boolean hasChangeOfOnePart(NodeSource nodes, Node first, Node second, String name) {
+    if (wasJoinedWithValues(first, second, name)) {
+      return false;
+    }
+    if (ConditionRecords.NAMES.contains(name)
+        && second.isPart()
+        && !Joins.wasJoined(nodes, second)
+        && listScopes(first, name).stream()
+            .noneMatch(scope -> isUnseenPart(nodes, first, scope, second))) {
+      return true; // Also if the text before it has been joined to one with other conditions.
+    }
+    for (Node changed : List.of(first, second)) {
+      for (Entry.CrossingContext scope : listScopes(changed, name)) {
+        if (!isAcknowledged(second, scope) && !isUnseenPart(nodes, changed, scope, second)) {
+          return true;
         }
       }
     }
     return false;
+  }
+
+  /** Returns the parts that have copied the latest change of {@code name}, and have no scope. */
+  public static List<Node> listInheritingParts(NodeSource nodes, Node node, String name) {
+    return listScopes(node, name).stream()
+        .flatMap(
+            scope ->
+                listUnseenParts(nodes, node, scope).stream()
+                    .filter(
+                        part -> isAcknowledged(part, scope) && listScopes(part, name).isEmpty()))
+        .distinct()
+        .toList();
+  }
+
+  /** Returns whether {@code node} may have a change of a condition that a part lacks. */
+  static boolean hasConditionScope(Node node) {
+    return node.hasKind(EntryKind.CROSSING_CONTEXT)
+        && ConditionRecords.NAMES.stream().anyMatch(name -> !listScopes(node, name).isEmpty());
+  }
+
+  /** Returns the visible parts whose content the author of a condition saw in {@code node}. */
+  public static List<Node> listPartsUnderCondition(NodeSource nodes, Node node) {
+    return ConditionRecords.NAMES.stream()
+        .flatMap(name -> listScopes(node, name).stream())
+        .flatMap(scope -> listUnseenParts(nodes, node, scope).stream())
+        .toList();
   }
 
   /**

@@ -19,8 +19,11 @@ import keel.core.state.EntryKind;
 import keel.core.state.KeyRange;
 import keel.core.state.Node;
 import keel.core.state.NodeSource;
+import keel.core.state.OrderKeys;
 import keel.core.state.PackedIds;
+import keel.core.state.SiteTable;
 import keel.core.tree.Joins;
+import keel.core.tree.Parts;
 
 /**
  * Finds content that is under other {@linkplain ConditionRecords conditions} than those under which
@@ -35,14 +38,50 @@ public final class ConditionConflicts {
    */
   public static boolean hasUnseenChange(NodeSource nodes, List<Node> members) {
     List<Node> positioned = listPositioned(members);
-    return !positioned.isEmpty()
-        && ConditionRecords.listAncestors(nodes, members.getFirst()).stream()
-            .flatMap(ancestor -> listChanges(ancestor).stream())
-            .anyMatch(change -> positioned.stream().anyMatch(node -> isConcurrent(node, change)));
+    if (positioned.isEmpty()) {
+      return false;
+    }
+    List<Node> ancestors = ConditionRecords.listAncestors(nodes, members.getFirst());
+    if (positioned.stream().anyMatch(ConditionConflicts::hasArrivedUnderCondition)) {
+      ancestors.addAll(listSplitSources(nodes, ancestors));
+    }
+    return ancestors.stream()
+        .flatMap(ancestor -> listChanges(ancestor).stream())
+        .anyMatch(change -> positioned.stream().anyMatch(node -> isConcurrent(node, change)));
+  }
+
+  /** Returns whether {@code node} was put at its position, and not created with its parent. */
+  public static boolean isPositioned(Node node) {
+    return node.hasKind(EntryKind.SEEN_ORDER)
+        || (node.type.equals("row") // A grid needs no SeenOrder.
+            && (OrderKeys.getSiteIndex(node.placement.key()) != SiteTable.INITIAL_SITE
+                || node.placement.kind() != EntryKind.INITIAL));
   }
 
   private static List<Node> listPositioned(List<Node> members) {
-    return members.stream().filter(member -> member.hasKind(EntryKind.SEEN_ORDER)).toList();
+    return members.stream().filter(ConditionConflicts::isPositioned).toList();
+  }
+
+  private static boolean hasArrivedUnderCondition(Node node) {
+    return listRecords(node).stream().anyMatch(record -> ConditionRecords.getHash(record) != 0);
+  }
+
+  /** Returns the nodes in which the author of a condition saw the children of {@code ancestors}. */
+  private static List<Node> listSplitSources(NodeSource nodes, List<Node> ancestors) {
+    List<Node> sources = new ArrayList<>(0);
+    for (Node part : ancestors) {
+      Node source = part;
+      while (source != null && source.childFamily != source.id) {
+        source = Parts.findPreviousMember(nodes, source);
+        if (source != null
+            && !listChanges(source).isEmpty()
+            && AttributeScopes.listPartsUnderCondition(nodes, source).stream()
+                .anyMatch(each -> each.id == part.id)) {
+          sources.add(source);
+        }
+      }
+    }
+    return sources;
   }
 
   /** Returns pairs of sides: the arrival of content, and the change that did not see it. */
@@ -114,6 +153,9 @@ public final class ConditionConflicts {
             .flatMap(ancestor -> listChanges(ancestor).stream())
             .filter(change -> coversAll(change, arrivalIds))
             .toList();
+    if (observers.isEmpty() && hasArrivedUnderCondition(node)) {
+      ancestors.addAll(listSplitSources(nodes, ancestors));
+    }
     for (Node ancestor : ancestors) {
       for (CrossingContext change : listChanges(ancestor)) {
         if (isConcurrent(node, change)

@@ -5,8 +5,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import keel.core.Conflict;
 import keel.core.Id;
+import keel.core.MergeRules;
 import keel.core.NodeState;
 import keel.core.paragraph.NodeText;
 import keel.core.paragraph.WordChangeSides;
@@ -61,6 +63,10 @@ public final class ConflictFinder {
     }
     if (node.state == NodeState.DELETED) {
       tree.addLateEditConflict(finder.isJoined);
+      if (AttributeScopes.hasConditionScope(node)
+          && nodes.getRules().compareTo(MergeRules.FORMAT_5) >= 0) {
+        finder.addScopeConflicts(ConditionRecords.NAMES::contains);
+      }
     } else if (node.state == NodeState.LIVE) {
       tree.addMoveAgainstDeleteConflict();
       tree.addLeftBehindConflicts();
@@ -68,10 +74,7 @@ public final class ConflictFinder {
     if (node.state.isVisible()) {
       tree.addChangedOrderConflicts();
       OrderDetector.addConflict(nodes, finder.text, finder::addConflict);
-      AttributeScopes.findConflictSides(nodes, node)
-          .forEach(
-              (name, sides) ->
-                  finder.addConflict(Conflict.Kind.CONCURRENT_SPLIT, name, 0, 0, sides, 0));
+      finder.addScopeConflicts(_ -> true);
       List<Conflict.Side> conditionSides =
           ConditionConflicts.findSides(nodes, finder.text.listMembers());
       if (!conditionSides.isEmpty()) {
@@ -162,7 +165,7 @@ public final class ConflictFinder {
         || node.hasKind(EntryKind.TEXT_BOUNDARY)
         || node.hasKind(EntryKind.CHILD_BOUNDARY)
         || node.hasKind(EntryKind.SPLIT)
-        || (node.hasKind(EntryKind.SEEN_ORDER) && node.state.isVisible())
+        || (ConditionConflicts.isPositioned(node) && node.state.isVisible())
         || node.<Entry.Crossing>getList(EntryKind.CROSSING).stream()
             .anyMatch(crossing -> crossing.cause() != Entry.Crossing.Cause.DEPARTURE)
         || node.hasDerivedText()
@@ -190,6 +193,16 @@ public final class ConflictFinder {
       }
     }
     return WordChangeSides.hasCollision(node, sites);
+  }
+
+  private void addScopeConflicts(Predicate<String> isSelectedName) {
+    AttributeScopes.findConflictSides(nodes, node)
+        .forEach(
+            (name, sides) -> {
+              if (isSelectedName.test(name)) {
+                addConflict(Conflict.Kind.CONCURRENT_SPLIT, name, 0, 0, sides, 0);
+              }
+            });
   }
 
   /** Two copies of one directory can each mark the same pair. */

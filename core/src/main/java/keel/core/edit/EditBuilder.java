@@ -251,8 +251,10 @@ public final class EditBuilder {
         Node node = getActiveNode(restore.node());
         List<Id> restoredEntries =
             new MergedCells(edit, workspace.view()).listRestoredEntries(node);
-        // A node whose parent is joined too gets another parent, from which it could not rejoin.
+        // It could not rejoin a deleted host, nor from the other parent that it gets if its own
+        // is joined too.
         if (Joins.isJoined(edit.nodes, node)
+            && edit.nodes.isVisible(Joins.findHost(edit.nodes, node))
             && !Joins.isJoined(edit.nodes, edit.nodes.getOwner(node.placement))) {
           separateText(node);
         } else {

@@ -15,15 +15,20 @@ import keel.core.state.StepSink;
 
 /**
  * Finds the markers by which the undo of a revert has repeated a deletion. Such a marker has the
- * context of the withdrawn one, and comes from the device that withdrew that. Used by one thread.
+ * context of the withdrawn one, and comes from the device that withdrew that. A join is repeated by
+ * the device that has separated its member. Used by one thread.
  */
 final class RepeatedDeletions implements StepSink {
   private record Withdrawal(long node, int deviceId, LongList context) {}
+
+  private record Separation(long member, int deviceId) {}
 
   private final SiteTable sites;
   private final LongConsumer listener;
   private final Long2ObjectMap<LongList> contextsByMarker = new Long2ObjectOpenHashMap<>();
   private final Set<Withdrawal> withdrawals = new HashSet<>();
+  private final Long2ObjectMap<Entry.Join> joinsByMember = new Long2ObjectOpenHashMap<>(0);
+  private final Set<Separation> separations = new HashSet<>(0);
   private int deviceId;
   private boolean isReverted;
 
@@ -52,6 +57,22 @@ final class RepeatedDeletions implements StepSink {
         contextsByMarker.put(marker.id(), context);
         listener.accept(marker.id());
       }
+    } else if (entry instanceof Entry.Join join) {
+      addJoin(join);
+    } else if (entry instanceof Entry.Placement && joinsByMember.containsKey(node)) {
+      separations.add(new Separation(node, deviceId));
+    }
+  }
+
+  private void addJoin(Entry.Join join) {
+    Entry.Join earlier = joinsByMember.get(join.member());
+    if (isReverted) {
+      joinsByMember.put(join.member(), join);
+    } else if (earlier != null
+        && earlier.family() == join.family()
+        && separations.remove(new Separation(join.member(), deviceId))) {
+      joinsByMember.put(join.member(), join);
+      listener.accept(join.markerId());
     }
   }
 
@@ -60,6 +81,10 @@ final class RepeatedDeletions implements StepSink {
     LongList context = contextsByMarker.get(entryId);
     if (context != null) {
       withdrawals.add(new Withdrawal(node, deviceId, context));
+    }
+    Entry.Join join = joinsByMember.get(node);
+    if (join != null && join.markerId() == entryId) {
+      separations.add(new Separation(node, deviceId));
     }
   }
 

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 import java.util.function.LongConsumer;
+import keel.core.conflict.AttributeScopes;
 import keel.core.conflict.ConditionConflicts;
 import keel.core.conflict.ConditionRecords;
 import keel.core.state.KeyRange;
@@ -41,6 +42,11 @@ final class ConditionCandidates {
                 : nodes.findVisibleNode(
                     KeyRange.findOwner(
                         family, node.getSplitKind(), node.getBoundaryKey(), nodes.sites));
+      }
+      if (node != null && !ConditionRecords.listChanges(node).isEmpty()) {
+        for (Node part : AttributeScopes.listPartsUnderCondition(nodes, node)) {
+          addDescendants(part, candidates);
+        }
       }
       if (node != null
           && node.state.isVisible()

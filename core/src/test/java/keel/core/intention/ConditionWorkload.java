@@ -26,6 +26,9 @@ final class ConditionWorkload extends StructureWorkload {
    */
   private final List<Author> authors = new ArrayList<>();
 
+  /** Each has a revert, and the action that it reverts. */
+  private final List<List<Action>> reverts = new ArrayList<>();
+
   @Override
   void addAuthor(Author author) {
     authors.add(author);
@@ -52,7 +55,12 @@ final class ConditionWorkload extends StructureWorkload {
           "for " + value,
           new Operation.SetAttribute(node.id(), NAME, value));
     } else if (command == 4 && !changes.isEmpty() && authors.contains(author)) {
-      history.revertAction(author, pickElement(changes, random));
+      Action reverted = pickElement(changes, random);
+      int actionCount = history.actions.size();
+      history.revertAction(author, reverted);
+      if (history.actions.size() > actionCount) {
+        reverts.add(List.of(history.actions.getLast(), reverted));
+      }
     } else {
       int actionCount = history.actions.size();
       super.editRandomly(author, random);
@@ -118,10 +126,10 @@ final class ConditionWorkload extends StructureWorkload {
   }
 
   /** A concurrent command that positions {@code word} keeps it from the condition too. */
-  private static boolean removesCondition(
-      Action other, Action addition, String word, String value) {
+  private boolean removesCondition(Action other, Action addition, String word, String value) {
     if (readConditions(other.after(), word).contains(value)) {
-      return false;
+      // A part keeps its copy of a reverted mark only until its split is undone.
+      return reverts.contains(List.of(other, addition));
     }
     return readConditions(other.before(), word).contains(value)
         || (!addition.after().contains(other)

@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import keel.core.Conflict;
 import keel.core.Id;
 import keel.core.Operation;
 import keel.core.Position;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The hulls of a text change only by an author who saw it, or with a conflict. */
 class ConditionTest {
@@ -180,7 +180,6 @@ class ConditionTest {
   }
 
   @Test
-  @ExpectedToFail("only the node that was marked compares its parts, and it has another mark now")
   void concurrentPartOfASplitOffMarkIsListed() {
     Scenario.parseTree(TREE)
         .editOffline(peer -> peer.splitNode("S", "b", "V"))
@@ -191,6 +190,71 @@ class ConditionTest {
               peer.setAttribute("S", "condition", "H-102");
             })
         .forEachOutcome(peers -> assertThat(peers.getFirst().describeConflicts()).isNotEmpty());
+  }
+
+  @Test
+  void partThatLacksTheMarkOfItsDeletedSourceIsListed() {
+    Scenario.parseTree(TREE)
+        .editOffline(setCondition("S", "H-101"))
+        .editOffline(
+            peer -> {
+              peer.splitNode("S", "b", "V");
+              peer.deleteNode("S");
+            })
+        .assertConflicts("concurrent_split:S", "edited_while_deleted:S");
+  }
+
+  @Test
+  void redoneSplitKeepsALaterMarkOfItsContent() {
+    Peer peer = Scenario.createPeers(TREE, 1).getFirst();
+    Id undo = peer.undoEdit(peer.splitNode("S", "b", "V"));
+    peer.splitNode("S", "a", "W");
+    peer.setAttribute("W", "condition", "H-101");
+    peer.undoEdit(undo);
+    assertThat(getCondition(peer, "V")).isEqualTo("H-101");
+    assertThat(peer.describeConflicts()).isEmpty();
+  }
+
+  @Test
+  void insertIsListedIfOneAuthorRemovesItsMarkAndAnotherSplitsItOff() {
+    List<Peer> peers = Scenario.createPeers(TREE, 3);
+    peers.get(0).splitNode("S", "b", "V");
+    Id mark = peers.get(1).setAttribute("S", "condition", "H-101");
+    peers.get(2).receiveEdits(peers.get(1).log);
+    peers.get(2).insertNode("S", 2, "e'Stop. '");
+    peers.get(1).undoEdit(mark);
+    for (Peer target : peers) {
+      for (Peer source : peers.reversed()) {
+        target.receiveEdits(source.log);
+        target.describeConflicts(); // The later lists are updates of this one.
+      }
+      assertThat(target.describeConflicts()).containsExactly("concurrent_condition:e");
+    }
+  }
+
+  @Test
+  void onlyARowThatIsAddedWithoutSeeingTheMarkOfItsTableIsListed() {
+    Consumer<Peer> insertTable =
+        peer ->
+            TableTest.insertRoot(
+                peer,
+                TableTest.createNode(
+                    "part",
+                    Map.of(),
+                    TableTest.createNode("table", Map.of(), TableTest.createRow("M8", "25"))));
+    Function<Peer, Id> getTable =
+        peer -> peer.document.getChildren(peer.document.getRootId()).getFirst();
+    Consumer<Peer> insertRow =
+        peer ->
+            peer.apply(
+                new Operation.Insert(
+                    getTable.apply(peer), Position.LAST, TableTest.createRow("M10", "50")));
+    Consumer<Peer> markTable =
+        peer -> peer.apply(new Operation.SetAttribute(getTable.apply(peer), "condition", "H-101"));
+    new Scenario(insertTable.andThen(insertRow))
+        .editOffline(markTable.andThen(insertRow))
+        .editOffline(insertRow)
+        .assertConflicts("concurrent_condition:_");
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import keel.core.Edit;
 import keel.core.Id;
 import keel.core.Operation;
 import org.junit.jupiter.api.Test;
@@ -46,6 +47,20 @@ class NestedRunTest {
       Peer.synchronize(peers);
       assertThat(typist.document.getNode(first).text()).isEqualTo(text + " More.");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void newestFirstListOfTwoAuthorsIsNotRefused(int turnLength) {
+    List<String> expected = new ArrayList<>(List.of("Start."));
+    for (int index = 0; index < 1300 * turnLength; index++) {
+      Peer author = peers.get(index / turnLength % 2);
+      appendStep(author, 0, "Day " + index + ".");
+      expected.add(1, "Day " + index + ".");
+      List<Edit> edits = author.log.subList(author.log.size() - 2, author.log.size());
+      peers.get(1 - peers.indexOf(author)).receiveEdits(edits);
+    }
+    assertThat(listTexts(peers.getFirst())).isEqualTo(expected);
   }
 
   @ParameterizedTest

@@ -179,6 +179,33 @@ class PartialUndoTest {
     assertThat(peer.renderTree()).isEqualTo("P(a'Set it to 12' b'50 bar.')");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void joinIsRevertedAfterItsSeparationIs(boolean isRestore) {
+    Peer peer = Scenario.createPeers("P(a'Drain the pump. ' b'Close the valve.')", 1).getFirst();
+    String initial = peer.renderTree();
+    Id join = peer.joinText("b", "a");
+    peer.revertEdits(isRestore ? peer.restoreNode("b") : peer.undoEdit(join));
+
+    Id revert = peer.revertEdits(join);
+
+    assertThat(peer.document.listSkippedNodes(revert)).isEmpty();
+    assertThat(peer.renderTree()).isEqualTo(initial);
+  }
+
+  @Test
+  void restoreOfATextThatWasDeletedWithItsHostIsUndone() {
+    Peer peer = Scenario.createPeers("P(a'Drain. ' b'Close. ' c'Vent. ')", 1).getFirst();
+    peer.joinText("b", "a");
+    peer.deleteNode("a");
+
+    Id undo = peer.undoEdit(peer.restoreNode("b"));
+
+    assertThat(peer.renderTree()).isEqualTo("P(c'Vent. ')");
+    peer.undoEdit(undo);
+    assertThat(peer.renderTree()).isEqualTo("P(b'Close. ' c'Vent. ')");
+  }
+
   @Test
   void undoOfAnUnmergeSpreadsNoLaterValue() {
     List<Peer> peers = List.of(new Peer(Map.of(), 1), new Peer(Map.of(), 2));

@@ -182,7 +182,10 @@ class RevertTest {
     Id comma = author.spliceText("a", 6, 0, ",");
     Id space = author.spliceText("a", 7, 0, " ");
     List<Id> undos = List.of(author.undoEdit(space), author.undoEdit(comma), author.undoEdit(join));
-    undos.reversed().forEach(author::undoEdit);
+    Peer.synchronize(peers);
+    reverter.joinText("b", "a"); // A redo by the author would be reverted with the join.
+    Peer.synchronize(peers);
+    undos.subList(0, 2).reversed().forEach(author::undoEdit);
     Id unrelated = shareEdit(author.replaceText("q", "Check", "Test"));
     Id revert = reverter.revertEdits(join, comma, space, unrelated);
     assertThat(reverter.getText("a")).isEqualTo("Pump 2, 50 Nm");

@@ -194,7 +194,7 @@ public final class KeyFactory {
           : openParagraphBlock(OrderKeys.addOffset(nextBlock, -1), -offset);
     }
     if (nextBlock != null && nextBlock.length >= DEEP_KEY_LENGTH) {
-      return openParagraphBlock(OrderKeys.addOffset(nextBlock, -1), offset);
+      return openParagraphBlock(findShallowPrefix(left, nextBlock, offset), offset);
     }
     int[] key = createDistantKey(findLastTypedKey(left, right, offset), right, offset);
     if (key.length > DEEP_KEY_LENGTH) {
@@ -205,6 +205,18 @@ public final class KeyFactory {
       }
     }
     return openParagraphBlock(key, offset);
+  }
+
+  /**
+   * Returns a short key before the deep {@code block}. What others append to {@code left} differs
+   * from {@code block} in an earlier segment, and so precedes it.
+   */
+  private int[] findShallowPrefix(int @Nullable [] left, int[] block, int offset) {
+    int length =
+        (left == null ? 0 : OrderKeys.getCommonLength(left, block)) + OrderKeys.SEGMENT_LENGTH;
+    return length < block.length
+        ? OrderKeys.appendSegment(block, length, stepDigit(block[length], -1), siteIndex, offset)
+        : OrderKeys.addOffset(block, -1);
   }
 
   private int[] openParagraphBlock(int[] prefix, int offset) {

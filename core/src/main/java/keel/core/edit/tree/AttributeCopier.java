@@ -34,6 +34,15 @@ record AttributeCopier(EditContext edit, Node source) {
     }
   }
 
+  /** Copies what was changed while the split of {@code part}, which is redone, was undone. */
+  void copyChangesSinceUndo(Node part) {
+    for (String name : AttributeScopes.listDifferences(source, part)) {
+      if (AttributeScopes.hasChangeOfOnePart(edit.nodes, source, part, name)) {
+        copyAttribute(part, name);
+      }
+    }
+  }
+
   /** Gives the new {@code part} each open conflict of an attribute too. */
   void copyConflicts(Node part) {
     source.getValues(EntryKind.ATTRIBUTE).stream()

@@ -84,7 +84,9 @@ public final class OrderRecorder {
               edit, operations.stream().anyMatch(Operation.Resolve.class::isInstance));
       List<Node> positioned = edit.nodes.queryFrozen(() -> recorder.addDrafts(changed));
       recorder.addReorderings(positioned);
+      List<Node> rows = edit.nodes.queryFrozen(() -> recorder.listPositionedRows(changed));
       conditions.recordPositions(positioned, recorder.before);
+      conditions.recordPositions(rows, recorder.before);
       recorder.writeEntries();
     }
   }
@@ -106,7 +108,7 @@ public final class OrderRecorder {
   private List<Node> addDrafts(List<Node> changed) {
     List<Node> positioned =
         changed.stream()
-            .filter(this::isPositioned)
+            .filter(node -> !GRID_TYPES.contains(node.type) && isPositioned(node))
             .flatMap(this::streamWithReturnedChildren)
             .toList();
     for (Node node : positioned) {
@@ -155,12 +157,16 @@ public final class OrderRecorder {
     return edit.isNew(node.id) || (former != null && former.state != node.state);
   }
 
+  private List<Node> listPositionedRows(List<Node> changed) {
+    return changed.stream().filter(node -> node.type.equals("row") && isPositioned(node)).toList();
+  }
+
   /**
    * Returns false for a node that only appears or disappears through the state of its parent. The
    * transaction has touched such a node only if it was cached.
    */
   private boolean isPositioned(Node node) {
-    if (node.placement.family() == PackedIds.NONE || GRID_TYPES.contains(node.type)) {
+    if (node.placement.family() == PackedIds.NONE) {
       return false;
     }
     return node.state.isVisible()

@@ -147,13 +147,14 @@ public final class SplitOperations {
     if (!part.isPart()) {
       return refillPermanentHalf(part);
     }
-    boolean isRepeatable =
-        part.isUndonePart()
-            && findHost(part.getSplitKind(), nodes.resolveUndonePart(part)).state == NodeState.LIVE;
-    if (isRepeatable) {
-      insertBoundary(part);
+    Node host =
+        part.isUndonePart() ? findHost(part.getSplitKind(), nodes.resolveUndonePart(part)) : null;
+    if (host == null || host.state != NodeState.LIVE) {
+      return false;
     }
-    return isRepeatable;
+    insertBoundary(part);
+    new AttributeCopier(edit, host).copyChangesSinceUndo(part);
+    return true;
   }
 
   /**

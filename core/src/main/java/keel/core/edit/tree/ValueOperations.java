@@ -174,8 +174,18 @@ public final class ValueOperations {
         !earlier.isEmpty() && (isUndo || AttributeScopes.hasOpenConflict(edit.nodes, node, name))
             ? new LongArrayList(earlier.getLast().context())
             : AttributeScopes.listExtentIds(edit.nodes, node);
-    seenIds.removeIf((long id) -> !edit.isKnownToAuthor(id));
+    if (ConditionRecords.NAMES.contains(name)) {
+      // They keep the former value, which a concurrent part of theirs may lack.
+      for (Node part : AttributeScopes.listInheritingParts(edit.nodes, node, name)) {
+        insertScope(part, name, AttributeScopes.listExtentIds(edit.nodes, part));
+      }
+    }
     earlier.forEach(scope -> edit.removeEntry(node.id, scope.id()));
+    insertScope(node, name, seenIds);
+  }
+
+  private void insertScope(Node node, String name, LongList seenIds) {
+    seenIds.removeIf((long id) -> !edit.isKnownToAuthor(id));
     edit.insertEntry(node.id, AttributeScopes.createScope(edit.createId(), name, seenIds));
   }
 
