@@ -396,18 +396,22 @@ final class InverseRecorder implements StepSink {
       addAbsentValue(node.id, value);
     }
     List<Entry.Value> before = ValueOperations.listValues(node, value.kind(), value.name());
+    List<Entry.Value> inserted = new ArrayList<>(List.of(value));
     if (!inverses.isEmpty()
         && inverses.getLast() instanceof Inverse.RevertValues last
         && last.node() == node.id
         && getSample(last).name().equals(value.name())) {
       before = last.before();
+      last.after().stream().filter(insertedValues::contains).forEach(inserted::add);
       inverses.removeLast();
     }
     step.run();
     List<Entry.Value> after =
         new ArrayList<>(ValueOperations.listValues(node, value.kind(), value.name()));
-    if (node.findEntry(value.id()) >= 0 && !after.contains(value)) {
-      after.add(value); // A later step removes its retraction.
+    for (Entry.Value each : inserted) {
+      if (node.findEntry(each.id()) >= 0 && !after.contains(each)) {
+        after.add(each); // A later step revokes its retraction.
+      }
     }
     if (!before.equals(after)) {
       addInverse(new Inverse.RevertValues(node.id, before, after));

@@ -1,12 +1,16 @@
 package keel.core.state;
 
+import java.util.ArrayList;
 import java.util.List;
 
 /**
  * Applies the retractions of a node to its values. An undo and a concurrent redo each retract the
  * value that the other restores, although neither removes the label or attribute. So the retraction
- * of a value that another replaces has a <i>link</i>: a retraction whose origin is the id of the
- * first. A removal writes none, and removes the earlier ones.
+ * of a value that another replaces has a <i>link</i>: a retraction with the next id, whose origin
+ * is the id of the first. A removal writes none, and removes the earlier ones.
+ *
+ * <p>With any other id, such an entry is a <i>revocation</i>. The undo of a removal revokes its
+ * retraction, and the redo revokes that revocation. So each of them cancels only what it has seen.
  */
 public final class Retractions {
   private Retractions() {}
@@ -14,8 +18,31 @@ public final class Retractions {
   public static List<Entry.Retraction> listLinks(Node node) {
     List<Entry.Retraction> all = node.getList(EntryKind.RETRACTION);
     return all.stream()
-        .filter(link -> all.stream().anyMatch(each -> each.id() == link.origin()))
+        .filter(link -> isLink(link) && all.stream().anyMatch(each -> each.id() == link.origin()))
         .toList();
+  }
+
+  public static List<Entry.Retraction> listRevocations(
+      Entry.Retraction retraction, List<Entry.Retraction> all) {
+    return all.stream().filter(each -> each.origin() == retraction.id() && !isLink(each)).toList();
+  }
+
+  /** Returns whether no revocation of {@code entry} is in effect. */
+  public static boolean isInEffect(Entry.Retraction entry, List<Entry.Retraction> all) {
+    for (Entry.Retraction each : all) {
+      if (each.origin() == entry.id() && !isLink(each) && isInEffect(each, all)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  public static boolean hasLink(Entry.Retraction retraction, List<Entry.Retraction> all) {
+    return all.stream().anyMatch(each -> each.origin() == retraction.id() && isLink(each));
+  }
+
+  private static boolean isLink(Entry.Retraction entry) {
+    return entry.id() == entry.origin() + 1;
   }
 
   /** Shows the retracted values of a name too, if they have all replaced each other. */
@@ -24,7 +51,7 @@ public final class Retractions {
     return values.stream()
         .filter(
             value ->
-                retractions.stream().noneMatch(each -> each.hidesValue(value))
+                listHiding(value, retractions).isEmpty()
                     || values.stream()
                         .filter(other -> other.name().equals(value.name()))
                         .allMatch(other -> isOnlyReplaced(other, retractions)))
@@ -33,10 +60,18 @@ public final class Retractions {
 
   /** Returns whether {@code value} is retracted, and each of its retractions has a link. */
   private static boolean isOnlyReplaced(Entry.Value value, List<Entry.Retraction> retractions) {
-    List<Entry.Retraction> hiding =
-        retractions.stream().filter(each -> each.hidesValue(value)).toList();
-    return !hiding.isEmpty()
-        && hiding.stream()
-            .allMatch(each -> retractions.stream().anyMatch(link -> link.origin() == each.id()));
+    List<Entry.Retraction> hiding = listHiding(value, retractions);
+    return !hiding.isEmpty() && hiding.stream().allMatch(each -> hasLink(each, retractions));
+  }
+
+  private static List<Entry.Retraction> listHiding(
+      Entry.Value value, List<Entry.Retraction> retractions) {
+    List<Entry.Retraction> hiding = new ArrayList<>(0);
+    for (Entry.Retraction each : retractions) {
+      if (each.hidesValue(value) && isInEffect(each, retractions)) {
+        hiding.add(each);
+      }
+    }
+    return hiding;
   }
 }

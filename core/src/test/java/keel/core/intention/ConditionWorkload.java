@@ -21,9 +21,7 @@ import keel.core.intention.Action.Kind;
 final class ConditionWorkload extends StructureWorkload {
   private static final String NAME = "condition";
 
-  /**
-   * Lacks the authors of an isolated undo: see the known issue in {@code ValueUndoPropertiesTest}.
-   */
+  /** Lacks the authors of an isolated undo, as a restored mark keeps a split that is undone. */
   private final List<Author> authors = new ArrayList<>();
 
   /** Each has a revert, and the action that it reverts. */

@@ -41,7 +41,6 @@ class ValueUndoPropertiesTest {
   }
 
   @Test
-  @ExpectedToFail("the undo of the revert retracts the value that the other author restores")
   void undoneRevertOfARemovalLeavesItsConcurrentUndo() {
     List<Peer> peers = Scenario.createPeers("R(a)", 2);
     peers.getFirst().setAttribute("a", "condition", "H-101");
@@ -51,6 +50,96 @@ class ValueUndoPropertiesTest {
     peers.getLast().undoEdit(peers.getLast().revertEdits(removal));
     Peer.synchronize(peers);
     assertThat(peers.getFirst().getNode("a").attributes()).containsKey("condition");
+  }
+
+  @Test
+  void revertOfARevertAppliesAfterAConcurrentRemoval() {
+    List<Peer> peers = Scenario.createPeers("R(a)", 2);
+    peers.getFirst().setAttribute("a", "condition", "H-101");
+    Peer.synchronize(peers);
+    peers.getFirst().setAttribute("a", "condition", null);
+    Id change = peers.getLast().setAttribute("a", "condition", "H-102");
+    Peer.synchronize(peers);
+    Id revert = peers.getFirst().revertEdits(change);
+    Peer.synchronize(peers);
+    assertThat(getCondition(peers.getLast())).isEmpty();
+    peers.getLast().revertEdits(revert);
+    assertThat(getCondition(peers.getLast())).isEqualTo("H-102");
+  }
+
+  @Test
+  void editThatIsRevertedAtOnceChangesNoResult() {
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      runHistoryWithRemovals(seed);
+    }
+  }
+
+  /** See journal/bugs/undone-revert-removes-attribute.md. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void undoneRevertRevealsNoValueAfterSeveralRemovals() {
+    runHistoryWithRemovals(4092);
+  }
+
+  /** A third peer makes one edit and reverts it, while two others set, remove and revert. */
+  private static void runHistoryWithRemovals(int seed) {
+    Random random = new Random(seed * 7919L);
+    List<Peer> peers = Scenario.createPeers("R(a)", 3);
+    List<Peer> authors = peers.subList(0, 2);
+    Peer undoer = peers.getLast();
+    peers.getFirst().setAttribute("a", "condition", "initial");
+    Peer.synchronize(peers);
+    int initialEditCount = undoer.log.size();
+    List<String> trace = new ArrayList<>();
+    int stepCount = 1 + random.nextInt(6);
+    int undoStep = random.nextInt(stepCount);
+    for (int step = 0; step < stepCount; step++) {
+      Peer author = authors.get(random.nextInt(2));
+      if (random.nextInt(3) == 0) {
+        Peer.synchronize(authors);
+        trace.add("sync");
+      }
+      if (step == undoStep) {
+        undoer.receiveEdits(author.log);
+        trace.add("fork of " + author.deviceId);
+        String before = getCondition(undoer);
+        Id edit = changeRandomly(undoer, initialEditCount, random, trace);
+        boolean isRevert = random.nextBoolean();
+        Id _ = isRevert ? undoer.revertEdits(edit) : undoer.undoEdit(edit);
+        trace.add((isRevert ? "revert=" : "undo=") + getCondition(undoer));
+        assertThat(getCondition(undoer)).as("seed %d: %s", seed, trace).isEqualTo(before);
+      }
+      changeRandomly(author, initialEditCount, random, trace);
+    }
+    Peer.synchronize(authors);
+    undoer.receiveEdits(peers.getFirst().log);
+    if (undoer.describeConflicts().isEmpty()) {
+      assertThat(getCondition(undoer))
+          .as("seed %d: %s", seed, trace)
+          .isEqualTo(getCondition(peers.getFirst()));
+    }
+  }
+
+  private static Id changeRandomly(
+      Peer peer, int initialEditCount, Random random, List<String> trace) {
+    peer.clockMillis = 2000L + trace.size();
+    Id edit;
+    String description;
+    if (peer.log.size() > initialEditCount && random.nextBoolean()) {
+      Id reverted = peer.log.get(random.nextInt(initialEditCount, peer.log.size())).getId();
+      boolean isUndo = peer.document.getUndoHistory().hasInverses(reverted) && random.nextBoolean();
+      edit = isUndo ? peer.undoEdit(reverted) : peer.revertEdits(reverted);
+      description = (isUndo ? "undoes " : "reverts ") + reverted;
+    } else {
+      edit = peer.setAttribute("a", "condition", random.nextBoolean() ? null : "v" + trace.size());
+      description = "sets";
+    }
+    trace.add(peer.deviceId + "@" + edit + " " + description + "=" + getCondition(peer));
+    return edit;
+  }
+
+  private static String getCondition(Peer peer) {
+    return peer.getNode("a").attributes().getOrDefault("condition", "");
   }
 
   @Test

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.LongPredicate;
 import keel.core.conflict.AttributeScopes;
 import keel.core.conflict.ConditionRecords;
@@ -54,7 +55,7 @@ public final class ValueOperations {
       values.add(new Entry.Value(PackedIds.NONE, kind, edit.timestamp, name, value));
     }
     recordScope(node, kind, name, false);
-    replaceValues(node, kind, name, before, values);
+    replaceValues(node, kind, name, before, values, /* isUndo= */ false);
   }
 
   /**
@@ -78,7 +79,11 @@ public final class ValueOperations {
         !subtractValues(
                 subtractValues(current, change.after()), added.isEmpty() ? List.of() : fallbacks)
             .isEmpty();
-    if (added.isEmpty() ? hasOthers : result.size() == current.size()) {
+    // A concurrent change can hide a value that an undo has restored; a later one removes its
+    // entry.
+    boolean isHidden =
+        !hasOthers && added.stream().anyMatch(value -> node.findEntry(value.id()) >= 0);
+    if (added.isEmpty() ? hasOthers : result.size() == current.size() && !isHidden) {
       return false;
     }
     if (!hasOthers) {
@@ -94,19 +99,19 @@ public final class ValueOperations {
     if (result.isEmpty()) { // A concurrent redo has removed the value to fall back to.
       change.before().stream().filter(Entry.Value::isInitial).limit(1).forEach(result::add);
     }
+    recordScope(node, sample.kind(), sample.name(), true);
+    // A restored value gets a new entry, as a concurrent edit can remove the present one.
+    for (Entry.Value value : current) {
+      if (hasOrigin(replaced, value.origin())) {
+        copies.removeEntry(node, value);
+      }
+    }
+    replaceValues(node, sample.kind(), sample.name(), current, result, /* isUndo= */ true);
     // A redo retracts the values that it replaces, which nobody has thereby rejected.
     if (current.stream()
         .noneMatch(value -> value.id() == value.origin() && hasOrigin(added, value.origin()))) {
       removeRetractions(node, result, _ -> true);
     }
-    recordScope(node, sample.kind(), sample.name(), true);
-    // A restored value gets a new entry, as a concurrent edit can remove the present one.
-    for (Entry.Value value : node.<Entry.Value>getList(sample.kind())) {
-      if (hasOrigin(replaced, value.origin())) {
-        copies.removeEntry(node, value);
-      }
-    }
-    replaceValues(node, sample.kind(), sample.name(), current, result);
     removeRetractions(
         node,
         subtractValues(change.before(), change.after()),
@@ -127,12 +132,19 @@ public final class ValueOperations {
    * new.
    */
   private void replaceValues(
-      Node node, EntryKind kind, String name, List<Entry.Value> before, List<Entry.Value> values) {
+      Node node,
+      EntryKind kind,
+      String name,
+      List<Entry.Value> before,
+      List<Entry.Value> values,
+      boolean isUndo) {
+    boolean isRemoval = values.isEmpty() && !before.isEmpty();
+    List<Entry.Value> retracted = new ArrayList<>(1);
     for (Entry.Value entry : node.<Entry.Value>getList(kind)) {
       // An undo leaves the retracted values, to which a later undo may return.
       if (entry.name().equals(name)
           && !hasOrigin(values, entry.origin())
-          && (values.isEmpty() || hasOrigin(values, PackedIds.NONE) || before.contains(entry))) {
+          && (isRemoval || hasOrigin(values, PackedIds.NONE) || before.contains(entry))) {
         copies.removeEntry(node, entry);
         // An attribute's new value can be removed later, which would uncover a restored one.
         // A restored side of a conflict would reopen that.
@@ -143,18 +155,28 @@ public final class ValueOperations {
         // A concurrent redo deletes the entries of a column again, so it must delete the column
         // too.
         if (before.contains(entry) && !staysReplaced && !ColumnPins.isColumnDeletion(name)) {
-          retractValue(node, entry, !values.isEmpty());
+          retracted.add(entry);
         }
       }
     }
-    for (Entry.Value value : values) {
-      if (!hasOrigin(node.getList(kind), value.origin())) {
+    for (Entry.Value value : retracted) {
+      pruneRetractions(node);
+      if (!(isUndo && repeatRemoval(node, value, !values.isEmpty()))) {
+        retractValue(node, value, !values.isEmpty());
+      }
+    }
+    // Of equal timestamps, the later id is shown.
+    List<Entry.Value> kept = new ArrayList<>(before);
+    kept.removeIf(value -> node.findEntry(value.id()) < 0);
+    for (Entry.Value value : values.reversed()) {
+      if (!hasOrigin(kept, value.origin())) {
+        kept.add(value);
         insertValue(node, value, before.isEmpty());
       }
     }
     removeRetractions(node, values, edit::isByUndoingAuthor);
     removeRetractions(node, values.stream().filter(before::contains).toList(), _ -> true);
-    if (values.isEmpty() && !before.isEmpty()) {
+    if (isRemoval) {
       Retractions.listLinks(node).forEach(link -> edit.removeEntry(node.id, link.id()));
     }
 
@@ -190,18 +212,60 @@ public final class ValueOperations {
   }
 
   private void removeRetractions(Node node, List<Entry.Value> values, LongPredicate isSelected) {
-    for (Entry.Retraction retraction : node.<Entry.Retraction>getList(EntryKind.RETRACTION)) {
-      if (hasOrigin(values, retraction.origin()) && isSelected.test(retraction.id())) {
+    List<Entry.Retraction> all = node.getList(EntryKind.RETRACTION);
+    for (Entry.Retraction retraction : all) {
+      if (!hasOrigin(values, retraction.origin())
+          || !isSelected.test(retraction.id())
+          || !Retractions.isInEffect(retraction, all)) {
+        continue;
+      }
+      if (values.getFirst().isLayout()) {
         removeRetraction(node, retraction);
+      } else {
+        toggleEffect(node, retraction, all);
       }
     }
   }
 
-  /** Also removes the link of {@code retraction}. */
+  /** Puts a revoked retraction of {@code value} in effect again. Returns false if it has none. */
+  private boolean repeatRemoval(Node node, Entry.Value value, boolean isLinked) {
+    List<Entry.Retraction> all = node.getList(EntryKind.RETRACTION);
+    Optional<Entry.Retraction> revoked =
+        all.reversed().stream()
+            .filter(
+                each ->
+                    each.hidesValue(value)
+                        && Retractions.hasLink(each, all) == isLinked
+                        && !Retractions.isInEffect(each, all))
+            .findFirst();
+    revoked.ifPresent(retraction -> toggleEffect(node, retraction, all));
+    return revoked.isPresent();
+  }
+
+  /** Revokes the latest entries on which the effect of {@code entry} depends. */
+  private void toggleEffect(Node node, Entry.Retraction entry, List<Entry.Retraction> all) {
+    List<Entry.Retraction> revocations = Retractions.listRevocations(entry, all);
+    if (revocations.isEmpty()) {
+      long id = edit.createId();
+      boolean hasIdOfLink = id == entry.id() + 1;
+      edit.insertEntry(
+          node.id, new Entry.Retraction(hasIdOfLink ? edit.createId() : id, entry.id()));
+    } else if (Retractions.isInEffect(entry, all)) {
+      toggleEffect(node, revocations.getLast(), all);
+    } else {
+      revocations.stream()
+          .filter(revocation -> Retractions.isInEffect(revocation, all))
+          .forEach(revocation -> toggleEffect(node, revocation, all));
+    }
+  }
+
+  /** Also removes the link and the revocations of {@code retraction}. */
   private void removeRetraction(Node node, Entry.Retraction retraction) {
     for (Entry.Retraction each : node.<Entry.Retraction>getList(EntryKind.RETRACTION)) {
-      if (each.id() == retraction.id() || each.origin() == retraction.id()) {
+      if (each.id() == retraction.id()) {
         copies.removeEntry(node, each);
+      } else if (each.origin() == retraction.id()) {
+        removeRetraction(node, each);
       }
     }
   }
@@ -227,12 +291,21 @@ public final class ValueOperations {
     }
   }
 
+  /** A revocation leaves only with its retraction, as that would be in effect again. */
+  private void pruneRetractions(Node node) {
+    for (Entry.Retraction oldest : node.<Entry.Retraction>getList(EntryKind.RETRACTION)) {
+      List<Entry.Retraction> all = node.getList(EntryKind.RETRACTION);
+      if (all.size() + 2 <= MAX_RETRACTION_COUNT) {
+        return;
+      }
+      if (all.stream().noneMatch(each -> each.id() == oldest.origin())) {
+        removeRetraction(node, oldest);
+      }
+    }
+  }
+
   /** {@code isLinked} says that another value replaces {@code value}. */
   private void retractValue(Node node, Entry.Value value, boolean isLinked) {
-    List<Entry.Retraction> earlier = node.getList(EntryKind.RETRACTION);
-    earlier
-        .subList(0, Math.max(0, earlier.size() + 2 - MAX_RETRACTION_COUNT))
-        .forEach(each -> removeRetraction(node, each));
     long id = edit.createId();
     edit.insertEntry(node.id, new Entry.Retraction(id, value.origin()));
     if (isLinked) {
