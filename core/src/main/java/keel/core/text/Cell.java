@@ -151,6 +151,16 @@ public final class Cell {
 
   /** Returns whether the changes that both have seen give this cell, or a merge of each does. */
   public boolean isInBase(Branch first, Branch second) {
+    if (isCommon) {
+      return true;
+    }
+    if (copies.size() == 1 && joins.isEmpty()) { // Most cells; a ranking asks for each branch.
+      Change insertion = copies.getFirst().insertion();
+      Change removal = copies.getFirst().removal();
+      return first.hasSeen(insertion)
+          && second.hasSeen(insertion)
+          && (removal == null || !first.hasSeen(removal) || !second.hasSeen(removal));
+    }
     Predicate<Change> isShared = change -> first.hasSeen(change) && second.hasSeen(change);
     return existsForBoth(first, second)
         || (wasRestoredIn(first, isShared) && wasRestoredIn(second, isShared));

@@ -15,7 +15,10 @@ public record DisputedMark(
   private static final int WORK_PER_MARK = 20;
 
   public static List<DisputedMark> listAll(Node family, Heads heads, SiteTable sites) {
-    List<MarkChange> all = MarkChange.listAll(family);
+    return listAll(family, MarkChange.listAll(family), heads, sites);
+  }
+
+  static List<DisputedMark> listAll(Node family, List<MarkChange> all, Heads heads, SiteTable sites) {
     List<MarkChange> disputed =
         all.stream()
             .filter(each -> !heads.getChange(family, each.markup().id()).isCommon())
@@ -30,7 +33,7 @@ public record DisputedMark(
    */
   public static boolean isRemovedIn(
       Branch branch, Node family, Markup markup, Heads heads, SiteTable sites) {
-    DisputedMark mark = of(family, markup, MarkChange.listAll(family), heads, sites);
+    DisputedMark mark = of(family, markup, heads.getMarks(family).changes, heads, sites);
     return !mark.changes.isEmpty() && !mark.isIn(branch);
   }
 

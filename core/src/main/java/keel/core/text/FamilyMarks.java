@@ -12,6 +12,7 @@ import keel.core.state.Entry.Markup;
 import keel.core.state.EntryKind;
 import keel.core.state.Node;
 import keel.core.state.SiteTable;
+import org.jspecify.annotations.Nullable;
 
 /** What the mark entries of one family say, whatever the hunk and the branch. */
 public final class FamilyMarks {
@@ -22,6 +23,11 @@ public final class FamilyMarks {
   final List<ResizedMark> resizedMarks;
   final List<DisputedMark> disputedMarks;
 
+  /** In the order of their generations. */
+  final List<MarkChange> changes;
+
+  private final Node family;
+  private final Heads heads;
   private final SiteTable sites;
   private final List<Markup> resizedRanges;
   private final List<Removal> removals = new ArrayList<>(0);
@@ -30,11 +36,16 @@ public final class FamilyMarks {
   /** For each format with a tombstone, the heads that have seen all of those. */
   private final Map<Marks.Format, BitSet> viewersByFormat = new HashMap<>(0);
 
+  private @Nullable HiddenMarks hiddenMarks;
+
   public FamilyMarks(Node family, Heads heads, SiteTable sites) {
+    this.family = family;
+    this.heads = heads;
+    changes = MarkChange.listAll(family);
     this.sites = sites;
     lostMarks = MarkBackups.listLostMarks(family, sites);
     resizedMarks = ResizedMark.listAll(family, heads, sites);
-    disputedMarks = DisputedMark.listAll(family, heads, sites);
+    disputedMarks = DisputedMark.listAll(family, changes, heads, sites);
     resizedRanges = MarkResizes.listRanges(family);
     for (MarkTombstone tombstone : family.<MarkTombstone>getList(EntryKind.MARK_TOMBSTONE)) {
       Change change = heads.getChange(family, tombstone.id());
@@ -51,6 +62,13 @@ public final class FamilyMarks {
         }
       }
     }
+  }
+
+  HiddenMarks getHiddenMarks() {
+    if (hiddenMarks == null) {
+      hiddenMarks = new HiddenMarks(family, heads);
+    }
+    return hiddenMarks;
   }
 
   /**

@@ -4,8 +4,6 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -16,7 +14,6 @@ import java.util.function.Predicate;
 import keel.core.Mark;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
-import keel.core.state.HiddenSide;
 import keel.core.state.Node;
 import keel.core.state.PackedIds;
 import keel.core.state.SiteTable;
@@ -158,56 +155,14 @@ final class HunkMarks {
    * them.
    */
   void addHiddenMarks(Node family, Branch branch, List<Entry.Markup> marks) {
-    LongSet hiddenAuthors = null;
+    FamilyMarks entries = heads.getMarks(family);
     CellSelection ownCells = new CellSelection(cell -> cell.isIn(branch));
-    for (Entry.TextSides entry : heads.listDisputedSides(family)) {
-      for (HiddenSide side : entry.sides()) {
-        if (side.marks().isEmpty()
-            || heads.getChange(family, entry.winner()).isSeenBy(branch.head())
-            || !heads.getChange(family, side.author()).isSeenBy(branch.head())) {
-          continue;
-        }
-        if (hiddenAuthors == null) {
-          hiddenAuthors = findHiddenAuthors(family, branch);
-        }
-        if (hiddenAuthors.contains(side.author())) {
-          continue;
-        }
-        for (Mark mark : side.marks()) {
-          int[] first = findKey(family, side, mark.from());
-          int[] last = findKey(family, side, mark.to() - 1);
-          if (first != null && last != null) {
-            Entry.Markup markup =
-                new Entry.Markup(entry.id(), first, last, mark.type(), mark.attributes());
-            if (ownCells.countCharacters(family, markup) > 0
-                && marks.stream().noneMatch(other -> Markups.shareRange(other, markup, sites))
-                && !DisputedMark.isRemovedIn(branch, family, markup, heads, sites)) {
-              marks.add(markup);
-            }
-          }
-        }
+    for (Entry.Markup markup : entries.getHiddenMarks().listMarks(branch.head())) {
+      if (ownCells.countCharacters(family, markup) > 0
+          && marks.stream().noneMatch(other -> Markups.shareRange(other, markup, sites))
+          && !DisputedMark.isRemovedIn(branch, family, markup, heads, sites)) {
+        marks.add(markup);
       }
     }
-  }
-
-  /** Returns the authors of the sides that an entry hides which {@code branch} has seen. */
-  private LongSet findHiddenAuthors(Node family, Branch branch) {
-    LongSet authors = new LongOpenHashSet();
-    for (Entry.TextSides entry : family.<Entry.TextSides>getList(EntryKind.TEXT_SIDE)) {
-      if (heads.getChange(family, entry.id()).isSeenBy(branch.head())) {
-        entry.sides().forEach(side -> authors.add(side.author()));
-      }
-    }
-    return authors;
-  }
-
-  private static int @Nullable [] findKey(Node family, HiddenSide side, int offset) {
-    for (HiddenSide.Source source : side.sources()) {
-      int index = offset - source.offset();
-      if (source.family() == family.id && 0 <= index && index < source.run().length()) {
-        return source.run().getKey(index);
-      }
-    }
-    return null;
   }
 }

@@ -216,6 +216,9 @@ public final class Markups {
   /** Returns the mark of a tombstone or an erasure. */
   public static Markup getRemovedMarkup(MarkTombstone tombstone) {
     Markup stored = tombstone.markup();
+    if (stored.attributes().size() == (isErasure(tombstone) ? 1 : 0)) {
+      return new Markup(stored.id(), stored.first(), stored.last(), stored.type(), Map.of());
+    }
     Map<String, String> attributes = new TreeMap<>(stored.attributes());
     attributes.remove(ERASURE_ATTRIBUTE);
     return new Markup(stored.id(), stored.first(), stored.last(), stored.type(), attributes);
