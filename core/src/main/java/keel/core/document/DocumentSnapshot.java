@@ -34,6 +34,7 @@ import keel.core.history.ConflictBase;
 import keel.core.history.EditReader;
 import keel.core.history.EditSubjects;
 import keel.core.history.HistoryCheck;
+import keel.core.history.KnownSides;
 import keel.core.history.MemoryArea;
 import keel.core.history.NodeHistory;
 import keel.core.history.PastTree;
@@ -343,7 +344,7 @@ public final class DocumentSnapshot extends StateView {
   }
 
   /** See {@link SideHistory#readSides}. */
-  public List<Conflict.@Nullable Side> readSides(Conflict conflict, EditReader edits) {
+  public KnownSides readSides(Conflict conflict, EditReader edits) {
     return SideHistory.readSides(toComparedState(), conflict, edits);
   }
 

@@ -30,6 +30,12 @@ public final class SideHistory {
     }
   }
 
+  private record KnownText(MarkedText text, boolean isComplete) {
+    KnownText insertInto(MarkedText outer, int offset, int replacedLength) {
+      return new KnownText(outer.replaceRange(offset, replacedLength, text), isComplete);
+    }
+  }
+
   private static final Pattern ADJACENT_DIGITS = Pattern.compile("[0-9][-+−]?[0-9]");
 
   private final Map<SideId, HiddenSide> sidesById = new HashMap<>();
@@ -71,15 +77,13 @@ public final class SideHistory {
   }
 
   /**
-   * Returns the sides of {@code conflict}, which {@code current} lists, each with its whole text.
-   * An element is null if the edits of {@code reader} do not determine that text.
+   * Returns the sides of {@code conflict}, which {@code current} lists, each with its whole text as
+   * far as the edits of {@code reader} determine it.
    */
-  public static List<Conflict.@Nullable Side> readSides(
-      ComparedState current, Conflict conflict, EditReader reader) {
-    List<Conflict.@Nullable Side> sides = new ArrayList<>(conflict.sides());
+  public static KnownSides readSides(ComparedState current, Conflict conflict, EditReader reader) {
     if (conflict.kind() != Conflict.Kind.CONCURRENT_TEXT
         || conflict.sides().stream().noneMatch(SideHistory::needsHistory)) {
-      return sides;
+      return new KnownSides(conflict, List.of());
     }
     NodeSource nodes = current.nodes();
     Node node = nodes.getNode(nodes.sites.pack(conflict.node()));
@@ -90,16 +94,19 @@ public final class SideHistory {
             .findFirst()
             .orElseThrow()
             .versions();
+    List<Conflict.Side> sides = new ArrayList<>(conflict.sides());
+    List<Integer> incompleteIndexes = new ArrayList<>();
     for (int index = 0; index < versions.size(); index++) {
       Conflict.Side side = conflict.sides().get(index);
-      MarkedText text = history.readVersion(versions.get(index));
+      KnownText known = history.readVersion(versions.get(index));
+      MarkedText text = known.text;
       sides.set(
-          index,
-          text == null
-              ? null
-              : new Conflict.Side(side.action(), side.entry(), text.text(), null, text.marks()));
+          index, new Conflict.Side(side.action(), side.entry(), text.text(), null, text.marks()));
+      if (!known.isComplete) {
+        incompleteIndexes.add(index);
+      }
     }
-    return sides;
+    return new KnownSides(conflict.withSides(sides), incompleteIndexes);
   }
 
   private void indexSides(Patch.Item<TextSides> item) {
@@ -110,41 +117,48 @@ public final class SideHistory {
     }
   }
 
-  private @Nullable MarkedText readVersion(TextConflict.Version version) {
+  private KnownText readVersion(TextConflict.Version version) {
     MarkedText listed = new MarkedText(version.text(), version.marks());
     HiddenSide hidden = version.hidden();
-    if (hidden == null) {
-      return listed;
+    KnownText text = null;
+    if (hidden != null) {
+      text = hidden.isIncomplete() ? readIncompleteSide(hidden) : replayMarks(hidden);
     }
-    if (!hidden.isIncomplete()) {
-      MarkedText replayed =
-          prunedSides != null
-                  && hidden.marks().isEmpty()
-                  && ADJACENT_DIGITS.matcher(hidden.text()).find()
-              ? prunedSides.replayMarks(hidden)
-              : null;
-      return replayed == null || replayed.marks().isEmpty()
-          ? listed
-          : listed.replaceRange(version.hiddenOffset(), hidden.text().length(), replayed);
-    }
-    MarkedText text = readHiddenSide(hidden);
-    return text == null
-        ? null
-        : listed.replaceRange(version.hiddenOffset(), hidden.text().length(), text);
+    return hidden == null || text == null
+        ? new KnownText(listed, hidden == null || !hidden.isIncomplete())
+        : text.insertInto(listed, version.hiddenOffset(), hidden.text().length());
   }
 
-  private @Nullable MarkedText readHiddenSide(HiddenSide side) {
-    MarkedText stored = new MarkedText(side.text(), side.marks());
-    if (side.isArchived()) {
-      HiddenSide original = sidesById.get(new SideId(side));
-      MarkedText text = original == null ? null : readHiddenSide(original);
-      return text == null
-          ? null
-          : stored.replaceRange(side.findUnknownText(), Words.UNKNOWN_TEXT.length(), text);
+  /** Returns null unless the history has marks that the complete {@code side} lacks. */
+  private @Nullable KnownText replayMarks(HiddenSide side) {
+    MarkedText replayed =
+        prunedSides != null && side.marks().isEmpty() && ADJACENT_DIGITS.matcher(side.text()).find()
+            ? prunedSides.replayMarks(side)
+            : null;
+    return replayed == null || replayed.marks().isEmpty() ? null : new KnownText(replayed, true);
+  }
+
+  /**
+   * Returns null if the history has no more than {@code side}. The original of an archived side is
+   * returned even if it is incomplete, as it may be the only side with some of its words.
+   */
+  private @Nullable KnownText readIncompleteSide(HiddenSide side) {
+    if (!side.isArchived()) {
+      MarkedText text = prunedSides == null ? null : prunedSides.replaySide(side);
+      return text == null ? null : new KnownText(text, true);
     }
-    if (side.isIncomplete()) {
-      return prunedSides == null ? null : prunedSides.replaySide(side);
+    HiddenSide original = sidesById.get(new SideId(side));
+    if (original == null) {
+      return null;
     }
-    return stored;
+    KnownText text = original.isIncomplete() ? readIncompleteSide(original) : null;
+    if (text == null) {
+      text =
+          new KnownText(new MarkedText(original.text(), original.marks()), !original.isIncomplete());
+    }
+    return text.insertInto(
+        new MarkedText(side.text(), side.marks()),
+        side.findUnknownText(),
+        Words.UNKNOWN_TEXT.length());
   }
 }

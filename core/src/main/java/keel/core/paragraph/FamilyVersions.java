@@ -66,12 +66,14 @@ final class FamilyVersions {
   /** By site, the highest id in the context of any gap. */
   private final Int2LongMap prunedIds = new Int2LongOpenHashMap(0);
 
+  private final boolean omitsUncertainText;
   private boolean hasTruncatedGap;
 
   FamilyVersions(NodeSource nodes, Node family, TextHeads heads) {
     this.family = family;
     this.heads = heads;
     sites = nodes.sites;
+    omitsUncertainText = nodes.getRules().compareTo(MergeRules.FORMAT_5) >= 0;
     boundaries = family.getBoundaries(EntryKind.TEXT_BOUNDARY);
     List<Entry.PrunedRange> storedGaps = family.getList(EntryKind.TEXT_GAP);
     gapIndex =
@@ -311,7 +313,11 @@ final class FamilyVersions {
             || (tombstone.copy() == Run.ORIGINAL ? oldestId : newestId) <= prunedIds.get(site));
   }
 
-  /** Another author, or a merge, may have removed the same copy, and that tombstone was pruned. */
+  /**
+   * Another author, or a merge, may have removed the same copy, and that tombstone was pruned. A
+   * head that has seen only a part of the gap's context may or may not have seen that removal, so
+   * its version has the gap instead of those characters.
+   */
   private void addPrunedRemovals(Entry.Tombstone tombstone, int keyCount, Entry.PrunedRange gap) {
     Change pruned = removalsByGap.get(gap.id());
     Run run = tombstone.toRun();
@@ -321,6 +327,9 @@ final class FamilyVersions {
       }
       if (from < to) {
         addRemoval(tombstone, from, to, new Change(pruned.id(), pruned.seenBy(), false));
+        if (omitsUncertainText && !pruned.isCommon() && !tombstone.characters().isEmpty()) {
+          addRemoval(tombstone, from, to, Change.COMMON);
+        }
       }
     }
     if (mayHaveDroppedSite(gap, PackedIds.getSiteIndex(tombstone.getInsertionId()))) {

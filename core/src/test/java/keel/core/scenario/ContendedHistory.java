@@ -2,8 +2,10 @@ package keel.core.scenario;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import keel.core.Edit;
@@ -32,6 +34,9 @@ final class ContendedHistory {
 
   /** Holds all edits, and makes none after the initial one. */
   final Peer hub;
+
+  /** The tokens that an author has typed, and that none has erased. */
+  final Set<String> unerasedTokens = new HashSet<>();
 
   private final Map<String, Id> ids = new HashMap<>();
   private final Shape shape;
@@ -114,9 +119,11 @@ final class ContendedHistory {
       from = Math.max(0, text.lastIndexOf("[k:", random.nextInt(text.length())));
       to = from;
       for (int count = 0; count < MAX_REMOVED_TOKEN_COUNT && text.startsWith("[k:", to); count++) {
+        unerasedTokens.remove(text.substring(to, text.indexOf(' ', to)));
         to = text.indexOf(' ', to) + 1;
       }
     }
+    unerasedTokens.add("[k:" + actionCount + "]");
     author.spliceText("p", from, to - from, "[k:" + actionCount + "] ");
   }
 

@@ -24,6 +24,7 @@ import keel.core.document.Document;
 import keel.core.document.DocumentSnapshot;
 import keel.core.document.PendingEdit;
 import keel.core.edit.context.UndoHistory;
+import keel.core.history.KnownSides;
 import keel.core.revert.RevertPlanner;
 
 /**
@@ -205,6 +206,10 @@ final class Peer {
 
   /** Returns {@code type:text} for each mark. */
   List<Conflict.Side> readSides(Conflict conflict) {
+    return readKnownSides(conflict).listCompleteSides();
+  }
+
+  KnownSides readKnownSides(Conflict conflict) {
     return document.createSnapshot().readSides(conflict, (_, consumer) -> log.forEach(consumer));
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import keel.core.Conflict;
 import keel.core.Id;
+import keel.core.history.KnownSides;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -74,6 +75,49 @@ class TextPruningTest {
 
     peers.getFirst().replaceText("p", "wait", "stop"); // Stores the merge.
     assertThat(readWholeSides(peers.getFirst())).containsExactlyInAnyOrder("", "50", "15");
+  }
+
+  @Test
+  void sideLacksAWordWhoseRemovalItsAuthorMayHaveSeen() {
+    List<Peer> peers = Scenario.createPeers("P(p)", 3);
+    Peer pruner = peers.getFirst();
+    Peer author = peers.getLast();
+    pruner.spliceText("p", 0, 0, "Open the big red valve. Set");
+    Peer.synchronize(peers);
+    peers.get(1).replaceText("p", "big ", "");
+    pruner.replaceText("p", "big ", "");
+    author.receiveEdits(pruner.log);
+    pruner.replaceText("p", "red ", "");
+    pruneTombstones(pruner); // One gap covers both words, and the author has seen one removal.
+    author.replaceText("p", "valve", "valves");
+    pruner.replaceText("p", "valve", "drain");
+    Peer.synchronize(peers);
+
+    assertThat(listSides(pruner)).anyMatch(side -> side.endsWith("valves."));
+    assertThat(listSides(pruner)).noneMatch(side -> side.contains("big"));
+    assertThat(readWholeSides(pruner)).contains("red valves.");
+  }
+
+  @Test
+  void archivedSideThatCannotBeReplayedKeepsWhatItsAuthorTyped() {
+    List<Peer> peers = createPeers("Set it to 150 Nm");
+    Peer pruner = peers.getFirst();
+    Id removal = pruner.replaceText("p", "1", "");
+    pruneTombstones(pruner);
+    peers.getLast().replaceText("p", "50", "777");
+    for (int value = 10; value < 70; value++) {
+      Peer.synchronize(peers);
+      pruner.spliceText("p", 10, 2, Integer.toString(value));
+      peers.getLast().spliceText("p", 10, 2, Integer.toString(109 - value));
+    }
+    assertThat(listSides(pruner)).noneMatch(side -> side.contains("777"));
+
+    pruner.log.removeIf(edit -> edit.getId().equals(removal));
+    KnownSides known = pruner.readKnownSides(pruner.document.listConflicts().getFirst());
+
+    assertThat(known.incompleteIndexes())
+        .map(index -> known.conflict().sides().get(index).value())
+        .containsExactly("[…] it to […]777 Nm");
   }
 
   @Test

@@ -10,6 +10,7 @@ import keel.core.Id;
 import keel.core.InvalidOperationException;
 import keel.core.Operation;
 import keel.core.document.DocumentSnapshot;
+import keel.core.history.KnownSides;
 import keel.core.history.SideHistory;
 import keel.formats.json.JsonReader;
 import keel.storage.StorageException;
@@ -40,7 +41,7 @@ public final class SideChoices {
         || !SideHistory.needsHistory(conflict.sides().get(index))) {
       return operation;
     }
-    Conflict.Side side = snapshot.readSides(conflict, edits::forEachEditAcrossGaps).get(index);
+    Conflict.Side side = snapshot.readSides(conflict, edits::forEachEditAcrossGaps).listCompleteSides().get(index);
     if (side == null) {
       checkHistory(snapshot, edits, conflict);
     }
@@ -58,19 +59,11 @@ public final class SideChoices {
     if (listed.sides().stream().noneMatch(SideHistory::mayBeIncomplete)) {
       return listed; // An export cannot afford a replay for each side with a number.
     }
-    List<Conflict.@Nullable Side> sides = snapshot.readSides(listed, edits::forEachEditAcrossGaps);
-    if (sides.contains(null)) {
+    KnownSides sides = snapshot.readSides(listed, edits::forEachEditAcrossGaps);
+    if (!sides.incompleteIndexes().isEmpty()) {
       checkHistory(snapshot, edits, listed);
     }
-    return replaceKnownSides(listed, sides);
-  }
-
-  public static Conflict replaceKnownSides(Conflict listed, List<Conflict.@Nullable Side> sides) {
-    return listed.withSides(
-        IntStream.range(0, sides.size())
-            .mapToObj(
-                index -> Objects.requireNonNullElse(sides.get(index), listed.sides().get(index)))
-            .toList());
+    return sides.conflict();
   }
 
   private static void checkHistory(

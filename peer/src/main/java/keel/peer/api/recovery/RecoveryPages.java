@@ -42,6 +42,7 @@ public record RecoveryPages(DocumentSnapshot snapshot, StoredEdits edits, People
   private static final int EXCERPT_LENGTH = 200;
 
   private static final int FIRST_EDIT_COUNT = 24;
+  private static final int FIRST_COMPARED_COUNT = 4;
 
   /** About 2 s, in the units of {@link WorkScope#addMergeWork}. */
   private static final long MAX_PAGE_MERGE_WORK = 100_000_000;
@@ -82,10 +83,7 @@ public record RecoveryPages(DocumentSnapshot snapshot, StoredEdits edits, People
   public void writeHistoryPage(JsonGenerator json, String node, String cursor, int limit)
       throws IOException {
     Id id = RequestIds.parseNodeId(node, snapshot.getRootId());
-    List<Edit> stored = new ArrayList<>();
-    NodeHistory history = snapshot.startHistory(id);
-    new StoredHistory(snapshot, edits)
-        .forEachEditOfNode(history.getNodeId(), history.listSourceNodes(), stored::add);
+    List<Edit> stored = listEdits(id);
     if (!cursor.isEmpty()) {
       String cursorEdit = cursor.split("\\.", 2)[0];
       while (!stored.isEmpty() && !stored.getLast().getId().toString().equals(cursorEdit)) {
@@ -152,18 +150,35 @@ public record RecoveryPages(DocumentSnapshot snapshot, StoredEdits edits, People
     return items;
   }
 
-  /** Reports the versions from the oldest on; none if the node's creation is not stored yet. */
-  void replayVersions(NodeHistory history, Consumer<NodeVersion> consumer) {
+  /** Returns the stored edits that can have changed {@code node}, in causal order. */
+  List<Edit> listEdits(Id node) {
+    List<Edit> stored = new ArrayList<>();
     new StoredHistory(snapshot, edits)
-        .forEachEditOfNode(
-            history.getNodeId(),
-            history.listSourceNodes(),
-            edit -> {
-              NodeVersion version = history.applyEdit(edit);
-              if (version != null) {
-                consumer.accept(version);
-              }
-            });
+        .forEachEditOfNode(node, snapshot.startHistory(node).listSourceNodes(), stored::add);
+    return stored;
+  }
+
+  /**
+   * Reports the versions that {@code stored} make from {@code firstIndex} on. It derives only the
+   * few earlier ones with which those are compared, as each may need a merge.
+   */
+  NodeHistory replayVersions(
+      Id node, List<Edit> stored, int firstIndex, Consumer<NodeVersion> consumer) {
+    for (long editCount = FIRST_COMPARED_COUNT; ; editCount *= 4) {
+      NodeHistory history = snapshot.startHistory(node);
+      int start = (int) Math.max(0, firstIndex - editCount);
+      stored.subList(0, start).forEach(history::skipEdit);
+      stored.subList(start, firstIndex).forEach(history::applyEdit);
+      if (history.isExact()) {
+        for (Edit edit : stored.subList(firstIndex, stored.size())) {
+          NodeVersion version = history.applyEdit(edit);
+          if (version != null) {
+            consumer.accept(version);
+          }
+        }
+        return history;
+      }
+    }
   }
 
   private void writeSubtree(

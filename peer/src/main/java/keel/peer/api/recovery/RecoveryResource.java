@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
+import keel.core.Edit;
 import keel.core.Id;
 import keel.core.NodePlanner;
 import keel.core.Operation;
@@ -94,19 +95,22 @@ public final class RecoveryResource {
    * Refuses to overwrite a value that the author has not seen. An unseen move is merged instead.
    */
   private static void checkSeen(Id node, NodeVersion version, RevertRequest request) {
-    Operation.Base base = request.base();
     Id edit = version.edit();
-    if (base != null
-        && base.version() != null
-        && request.fields().stream().anyMatch(field -> changesValue(version, field))
-        && !base.ownEdits().contains(edit)
-        && base.version().stream()
-            .noneMatch(seen -> seen.site() == edit.site() && seen.counter() >= edit.counter())) {
+    if (request.fields().stream().anyMatch(field -> changesValue(version, field))
+        && !isSeen(edit, request.base())) {
       throw new HttpException(
           HttpResponseStatus.CONFLICT,
           "stale_base",
           "edit " + edit + " changed node " + node + " after base.version; read its history again");
     }
+  }
+
+  private static boolean isSeen(Id edit, Operation.@Nullable Base base) {
+    return base == null
+        || base.version() == null
+        || base.ownEdits().contains(edit)
+        || base.version().stream()
+            .anyMatch(seen -> seen.site() == edit.site() && seen.counter() >= edit.counter());
   }
 
   private static boolean changesValue(NodeVersion version, Field field) {
@@ -121,19 +125,19 @@ public final class RecoveryResource {
 
   private static List<Operation> planOperations(
       RecoveryPages pages, Id node, String revision, RevertRequest request) {
-    NodeHistory history = pages.snapshot().startHistory(node);
+    List<Edit> stored = pages.listEdits(node);
+    int seenCount =
+        (int) stored.stream().takeWhile(edit -> isSeen(edit.getId(), request.base())).count();
+    if (seenCount < stored.size()) {
+      pages.replayVersions(node, stored, seenCount, version -> checkSeen(node, version, request));
+    }
     List<NodeVersion> matches = new ArrayList<>();
-    boolean[] isComplete = {false};
-    pages.replayVersions(
-        history,
-        version -> {
-          isComplete[0] = true;
-          checkSeen(node, version, request);
-          if (version.edit().equals(request.edit())) {
-            matches.add(version);
-          }
-        });
-    if (!isComplete[0]) {
+    int index = stored.stream().map(Edit::getId).toList().indexOf(request.edit());
+    if (index >= 0) {
+      pages.replayVersions(node, stored.subList(0, index + 1), index, matches::add);
+    }
+    if (matches.isEmpty()
+        && !pages.replayVersions(node, stored, stored.size(), _ -> {}).hasVersion()) {
       throw new HttpException(
           HttpResponseStatus.SERVICE_UNAVAILABLE,
           "history_unavailable",
@@ -145,6 +149,7 @@ public final class RecoveryResource {
           "unknown_edit",
           "the history of node " + node + " has no edit " + request.edit());
     }
+    NodeHistory history = pages.snapshot().startHistory(node);
     if (history.isUndonePart()) {
       return planAfterRestore(pages.snapshot(), node, matches.getFirst(), request.fields());
     }

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import keel.core.Conflict;
 import keel.core.document.DocumentSnapshot;
+import keel.core.history.KnownSides;
 import keel.peer.api.context.ApiContext;
 import keel.peer.api.edit.SideChoices;
 import keel.peer.http.Exchange;
@@ -25,13 +26,12 @@ record SideResource(ApiContext context) implements Handler {
         context.requestWorker(),
         _ -> {
           Conflict listed = SideChoices.getTextConflict(snapshot, id);
-          List<Conflict.@Nullable Side> sides =
-              snapshot.readSides(listed, edits::forEachEditAcrossGaps);
+          KnownSides sides =              snapshot.readSides(listed, edits::forEachEditAcrossGaps);
           int[] incompleteIndexes =
-              IntStream.range(0, sides.size()).filter(index -> sides.get(index) == null).toArray();
+              sides.incompleteIndexes().stream().mapToInt(index -> index).toArray();
           exchange.sendJson(
               json -> {
-                ConflictJson.writeFields(json, SideChoices.replaceKnownSides(listed, sides));
+                ConflictJson.writeFields(json, sides.conflict());
                 json.writeFieldName("incompleteSides");
                 json.writeArray(incompleteIndexes, 0, incompleteIndexes.length);
               });
@@ -40,7 +40,6 @@ record SideResource(ApiContext context) implements Handler {
 
   static Conflict readCompleteConflict(DocumentSnapshot snapshot, StoredEdits edits, String id) {
     Conflict listed = SideChoices.getTextConflict(snapshot, id);
-    return SideChoices.replaceKnownSides(
-        listed, snapshot.readSides(listed, edits::forEachEditAcrossGaps));
+    return snapshot.readSides(listed, edits::forEachEditAcrossGaps).conflict();
   }
 }
