@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import keel.core.Hashes;
 import keel.core.state.Entry.TextSides;
 import keel.core.state.EntryKind;
 import keel.core.state.HiddenSide;
@@ -50,19 +51,28 @@ record SideArchiver(EditContext edit, Node family) {
       return;
     }
     List<TextSides> replaced = new ArrayList<>(inline.subList(0, inline.size() - KEPT_ENTRY_COUNT));
-    // Merging only entries of similar size rewrites each id a logarithmic number of times.
     int sideCount = replaced.stream().mapToInt(entry -> entry.sides().size()).sum();
+    double maxSideCount = sideCount * drawGrowthFactor();
     for (TextSides archived :
         entries.stream()
             .filter(entry -> entry.sides().getFirst().isArchived())
             .sorted(Comparator.comparingInt(entry -> entry.sides().size()))
             .toList()) {
-      if (archived.sides().size() <= 2 * sideCount) {
+      if (sideCount + archived.sides().size() <= maxSideCount) {
         replaced.add(archived);
         sideCount += archived.sides().size();
       }
     }
     replaceEntries(replaced);
+  }
+
+  /**
+   * Returns a pseudo-random factor that exceeds x with the probability 1 / x. Each id is so rewritten
+   * a logarithmic number of times, and concurrent edits seldom rewrite the same large entry.
+   */
+  private double drawGrowthFactor() {
+    long hash = Hashes.mix(edit.sites.hashId(edit.getFirstId()) + 1);
+    return Long.MAX_VALUE / (double) (hash >>> 1);
   }
 
   private void replaceEntries(List<TextSides> entries) {
