@@ -154,7 +154,8 @@ public final class SideHistory {
     KnownText text = original.isIncomplete() ? readIncompleteSide(original) : null;
     if (text == null) {
       text =
-          new KnownText(new MarkedText(original.text(), original.marks()), !original.isIncomplete());
+          new KnownText(
+              new MarkedText(original.text(), original.marks()), !original.isIncomplete());
     }
     return text.insertInto(
         new MarkedText(side.text(), side.marks()),

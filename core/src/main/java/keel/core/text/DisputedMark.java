@@ -18,7 +18,8 @@ public record DisputedMark(
     return listAll(family, MarkChange.listAll(family), heads, sites);
   }
 
-  static List<DisputedMark> listAll(Node family, List<MarkChange> all, Heads heads, SiteTable sites) {
+  static List<DisputedMark> listAll(
+      Node family, List<MarkChange> all, Heads heads, SiteTable sites) {
     List<MarkChange> disputed =
         all.stream()
             .filter(each -> !heads.getChange(family, each.markup().id()).isCommon())

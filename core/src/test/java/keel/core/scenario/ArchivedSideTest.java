@@ -40,7 +40,8 @@ class ArchivedSideTest {
   void archivedSideIsUnknownWithoutHistory() {
     writeConcurrently(peers, 60);
     Conflict conflict = getConflict(first);
-    List<Conflict.Side> sides = first.document.createSnapshot().readSides(conflict, (_, _) -> {}).listCompleteSides();
+    List<Conflict.Side> sides =
+        first.document.createSnapshot().readSides(conflict, (_, _) -> {}).listCompleteSides();
 
     assertThat(sides).containsNull();
     assertThat(sides)

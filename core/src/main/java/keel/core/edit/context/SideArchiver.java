@@ -67,8 +67,9 @@ record SideArchiver(EditContext edit, Node family) {
   }
 
   /**
-   * Returns a pseudo-random factor that exceeds x with the probability 1 / x. Each id is so rewritten
-   * a logarithmic number of times, and concurrent edits seldom rewrite the same large entry.
+   * Returns a pseudo-random factor that exceeds x with the probability 1 / x. Each id is so
+   * rewritten a logarithmic number of times, and concurrent edits seldom rewrite the same large
+   * entry.
    */
   private double drawGrowthFactor() {
     long hash = Hashes.mix(edit.sites.hashId(edit.getFirstId()) + 1);

@@ -2,7 +2,6 @@ package keel.peer.api.edit;
 
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.IntStream;
 import keel.core.ArchiveUnavailableException;
 import keel.core.Conflict;
 import keel.core.FixedVersion;
@@ -15,7 +14,6 @@ import keel.core.history.SideHistory;
 import keel.formats.json.JsonReader;
 import keel.storage.StorageException;
 import keel.storage.StoredEdits;
-import org.jspecify.annotations.Nullable;
 
 /** Completes listed sides, and the choice of one, with their text from the history. */
 public final class SideChoices {
@@ -41,7 +39,8 @@ public final class SideChoices {
         || !SideHistory.needsHistory(conflict.sides().get(index))) {
       return operation;
     }
-    Conflict.Side side = snapshot.readSides(conflict, edits::forEachEditAcrossGaps).listCompleteSides().get(index);
+    Conflict.Side side =
+        snapshot.readSides(conflict, edits::forEachEditAcrossGaps).listCompleteSides().get(index);
     if (side == null) {
       checkHistory(snapshot, edits, conflict);
     }

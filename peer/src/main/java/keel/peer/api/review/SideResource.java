@@ -1,7 +1,5 @@
 package keel.peer.api.review;
 
-import java.util.List;
-import java.util.stream.IntStream;
 import keel.core.Conflict;
 import keel.core.document.DocumentSnapshot;
 import keel.core.history.KnownSides;
@@ -10,7 +8,6 @@ import keel.peer.api.edit.SideChoices;
 import keel.peer.http.Exchange;
 import keel.peer.http.Handler;
 import keel.storage.StoredEdits;
-import org.jspecify.annotations.Nullable;
 
 /**
  * {@code GET /conflicts/{id}/sides}: a text conflict with the whole text of each side. The history
@@ -26,7 +23,7 @@ record SideResource(ApiContext context) implements Handler {
         context.requestWorker(),
         _ -> {
           Conflict listed = SideChoices.getTextConflict(snapshot, id);
-          KnownSides sides =              snapshot.readSides(listed, edits::forEachEditAcrossGaps);
+          KnownSides sides = snapshot.readSides(listed, edits::forEachEditAcrossGaps);
           int[] incompleteIndexes =
               sides.incompleteIndexes().stream().mapToInt(index -> index).toArray();
           exchange.sendJson(
