@@ -94,7 +94,7 @@ class TextPruningTest {
     Peer.synchronize(peers);
 
     assertThat(listSides(pruner)).anyMatch(side -> side.endsWith("valves."));
-    assertThat(listSides(pruner)).noneMatch(side -> side.contains("big"));
+    assertThat(listSides(pruner)).noneMatch(side -> side.contains("ig"));
     assertThat(readWholeSides(pruner)).contains("red valves.");
   }
 
