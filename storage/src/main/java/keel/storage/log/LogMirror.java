@@ -6,10 +6,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Queue;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
 import keel.storage.StorageEnvironment;
 import keel.storage.disk.Disk;
 import keel.storage.file.DiskFiles;
+import keel.storage.file.Failures;
 import keel.storage.file.FileFormat;
 import keel.storage.file.FileNames;
 import org.jspecify.annotations.Nullable;
@@ -124,7 +128,7 @@ public final class LogMirror {
    */
   synchronized void reserveSpace(long sequence, long size) throws IOException {
     for (MirrorFile earlier : files.headMap(sequence).values()) {
-      earlier.reserveSpace(earlier.getSealedBytes());
+      earlier.reserveSealedSpace();
     }
     getFile(sequence).reserveSpace(size);
   }
@@ -164,17 +168,50 @@ public final class LogMirror {
   }
 
   /** Runs after the fsync that covers {@code batch} has succeeded. Fails only if it has an edit. */
-  void writeBatch(Batch batch) throws IOException {
+  void writeBatch(Batch batch, Executor workers) throws IOException {
     appendBatch(batch);
-    LogOffset end = batch.editEnd;
-    if (end != null) {
-      for (var entry : getFilesBySequence().headMap(end.sequence, true).entrySet()) {
-        long endOffset = entry.getKey() == end.sequence ? end.offset : Long.MAX_VALUE;
-        try {
-          syncFile(entry.getValue(), endOffset);
-        } catch (IOException e) {
-          // This writes again what the failure may have discarded.
-          syncFile(entry.getValue(), endOffset);
+    if (batch.hasEndRecord) {
+      removeArchivedFiles();
+    }
+    if (batch.editEnd != null) {
+      try {
+        syncPrefix(batch.editEnd, workers);
+      } catch (IOException e) {
+        // This writes again what the failure may have discarded.
+        syncPrefix(batch.editEnd, workers);
+      }
+    }
+  }
+
+  /** Makes all records before {@code end} durable, with one sync of the directory. */
+  private void syncPrefix(LogOffset end, Executor workers) throws IOException {
+    Queue<MirrorFile.PendingSync> pendingSyncs = new ConcurrentLinkedQueue<>();
+    List<Failures.IoAction> syncs = new ArrayList<>();
+    for (var entry : getFilesBySequence().headMap(end.sequence, true).entrySet()) {
+      long endOffset = entry.getKey() == end.sequence ? end.offset : Long.MAX_VALUE;
+      if (!entry.getValue().isSynced(endOffset)) {
+        syncs.add(() -> pendingSyncs.add(entry.getValue().syncContent(endOffset)));
+      }
+    }
+    ParallelSyncs.runAll(syncs, workers);
+    if (pendingSyncs.stream().anyMatch(MirrorFile.PendingSync::needsDirectorySync)) {
+      disk.syncDirectory();
+    }
+    for (MirrorFile.PendingSync pending : pendingSyncs) {
+      if (!pending.finishSync()) {
+        needsSync = true;
+      }
+    }
+  }
+
+  /** Opens each log without the lock, for which a save would wait. */
+  private void removeArchivedFiles() {
+    NavigableMap<Long, MirrorFile> earlierFiles = getFilesBySequence();
+    earlierFiles.pollLastEntry();
+    for (var entry : earlierFiles.entrySet()) {
+      if (entry.getValue().closeIfArchived()) {
+        synchronized (this) {
+          files.remove(entry.getKey());
         }
       }
     }
@@ -224,23 +261,16 @@ public final class LogMirror {
   private void syncFiles() {
     for (MirrorFile file : getFilesBySequence().values()) {
       try {
-        syncFile(file, Long.MAX_VALUE);
+        if (!file.sync(Long.MAX_VALUE)) {
+          needsSync = true;
+        }
       } catch (IOException e) {
         needsSync = true;
       }
     }
   }
 
-  private void syncFile(MirrorFile file, long endOffset) throws IOException {
-    if (!file.sync(endOffset)) {
-      needsSync = true;
-    }
-  }
-
   private MirrorFile getFile(long sequence) {
-    if (!files.containsKey(sequence)) {
-      files.values().removeIf(MirrorFile::closeIfArchived);
-    }
     return files.computeIfAbsent(
         sequence, _ -> new MirrorFile(disk, new LogFormat(deviceId, sequence), firstGeneration));
   }

@@ -16,6 +16,31 @@ import org.jspecify.annotations.Nullable;
 
 /** The mirror of one log, and how much of it is written and synced. Thread-safe. */
 final class MirrorFile {
+  /** Synced content whose name may not be durable yet. */
+  final class PendingSync {
+    /** 0 if nothing had to be synced. */
+    private final long endOffset;
+
+    private final boolean isRenamed;
+
+    private PendingSync(long endOffset, boolean isRenamed) {
+      this.endOffset = endOffset;
+      this.isRenamed = isRenamed;
+    }
+
+    boolean needsDirectorySync() {
+      return endOffset > 0;
+    }
+
+    /** Call it after that sync. Returns as {@link #sync} does. */
+    boolean finishSync() {
+      synchronized (MirrorFile.this) {
+        syncedBytes = Math.max(syncedBytes, Math.min(endOffset, writtenBytes));
+      }
+      return deleteObsoleteFiles() && isRenamed;
+    }
+  }
+
   private static final int COPY_BYTES = 256 << 10;
 
   private final Disk disk;
@@ -32,6 +57,9 @@ final class MirrorFile {
 
   /** The final size of the log, which may not be durable yet; 0 until the log is sealed. */
   private volatile long sealedBytes;
+
+  /** The size of the file after the latest {@link #reserveSpace}. */
+  private long allocatedBytes;
 
   private long writtenBytes;
   private long syncedBytes;
@@ -113,6 +141,7 @@ final class MirrorFile {
         mirror.truncate(previousSize);
         throw e;
       }
+      allocatedBytes = Math.max(previousSize, size);
     }
   }
 
@@ -120,8 +149,11 @@ final class MirrorFile {
     sealedBytes = byteCount;
   }
 
-  long getSealedBytes() {
-    return sealedBytes;
+  /** As {@link #reserveSpace} for the final size. It opens no file if that space is allocated. */
+  synchronized void reserveSealedSpace() throws IOException {
+    if (allocatedBytes < sealedBytes || writtenBytes < requiredBytes) {
+      reserveSpace(sealedBytes);
+    }
   }
 
   synchronized void appendRecords(long offset, byte[] records) throws IOException {
@@ -147,14 +179,31 @@ final class MirrorFile {
    * program holds a file open.
    */
   boolean sync(long endOffset) throws IOException {
+    PendingSync pending = syncContent(endOffset);
+    if (pending.needsDirectorySync()) {
+      disk.syncDirectory();
+    }
+    return pending.finishSync();
+  }
+
+  /** Returns whether {@link #sync} has nothing to do. */
+  synchronized boolean isSynced(long endOffset) {
+    return hasDurablePrefix(endOffset) && obsoleteNames.isEmpty();
+  }
+
+  private synchronized boolean hasDurablePrefix(long endOffset) {
+    return Math.min(syncedBytes, renamedBytes) >= Math.min(endOffset, requiredBytes);
+  }
+
+  /** The part of {@link #sync} before the directory's sync, which several mirrors can share. */
+  PendingSync syncContent(long endOffset) throws IOException {
     long end;
     DiskFile named;
     synchronized (this) {
-      long byteCount = Math.min(endOffset, requiredBytes);
-      if (Math.min(syncedBytes, renamedBytes) >= byteCount || closeIfArchived()) {
-        return deleteObsoleteFiles();
+      if (hasDurablePrefix(endOffset) || closeIfArchived()) {
+        return new PendingSync(0, true);
       }
-      fillGap(byteCount);
+      fillGap(Math.min(endOffset, requiredBytes));
       end = writtenBytes;
       named = disk.openFile(formatName(generation), true);
     }
@@ -170,11 +219,7 @@ final class MirrorFile {
     } catch (FileSystemException e) {
       isRenamed = copyToNextName();
     }
-    disk.syncDirectory();
-    synchronized (this) {
-      syncedBytes = Math.max(syncedBytes, Math.min(end, writtenBytes));
-    }
-    return deleteObsoleteFiles() && isRenamed;
+    return new PendingSync(end, isRenamed);
   }
 
   /** Replaces a rename that another program blocks. Returns false if the copy fails. */

@@ -295,15 +295,17 @@ public final class WriteAheadLog {
   private void syncFiles(
       List<LogFile> sealed, LogFile current, long ticket, long offset, LogMirror.Batch batch) {
     try {
+      List<Failures.IoAction> syncs = new ArrayList<>();
+      sealed.forEach(sealedFile -> syncs.add(sealedFile::sync));
+      syncs.add(current::sync);
+      ParallelSyncs.runAll(syncs, environment.worker());
       for (LogFile sealedFile : sealed) {
-        sealedFile.sync();
         sealedFile.close();
       }
-      current.sync();
       if (!sealed.isEmpty()) {
         disk.syncDirectory();
       }
-      mirror.writeBatch(batch);
+      mirror.writeBatch(batch, environment.worker());
     } catch (FileSystemException e) {
       Runnable retry = () -> syncFiles(sealed, current, ticket, offset, batch);
       environment.owner().execute(() -> postponeSync(retry, e));
