@@ -356,10 +356,12 @@ public final class Peer implements AutoCloseable {
         () -> {
           if (!isClosing) {
             scheduleMaintenance(opened);
+            PeerNetwork links = Objects.requireNonNull(network);
+            if (links.getStatus().isCatchingUp()) {
+              opened.postponeCheckpoint();
+            }
             opened.runMaintenance();
             Objects.requireNonNull(pastStates).runMaintenance();
-            PeerNetwork links = Objects.requireNonNull(network);
-
             links.notifyListeners(NetworkControl.Listener::onMaintenance);
           }
         },

@@ -157,6 +157,12 @@ public interface Replica {
    */
   CheckpointReceiver receiveCheckpoint();
 
+  /**
+   * Keeps a checkpoint that is not urgent from competing with a catch-up, for a minute at most.
+   * Call it before each {@link #runMaintenance} while a backlog is being received or merged.
+   */
+  void postponeCheckpoint();
+
   /** Flushes remote edits and starts a checkpoint if one is due. Call it about once a second. */
   void runMaintenance();
 

@@ -110,6 +110,23 @@ class CheckpointTest {
   }
 
   @Test
+  void longMergePostponesEachCheckpointForAMinuteUnlessItIsUrgent() {
+    CheckpointSchedule schedule = new CheckpointSchedule(runtime.createEnvironment());
+    schedule.recordComposition();
+    for (int changedNodeCount : List.of(400_000, 20_000)) {
+      int seconds = 0;
+      do {
+        schedule.postponeCheckpoint();
+        runtime.nowMillis += 1000;
+      } while (!schedule.pollDue(changedNodeCount, seconds) && ++seconds < 100);
+      assertThat(seconds).isBetween(60, 68);
+    }
+
+    schedule.postponeCheckpoint();
+    assertThat(schedule.pollDue(64_000, 100)).isTrue();
+  }
+
+  @Test
   void checkpointsWhenIdleAndAtClose() {
     Fixtures.create(runtime, disk, createManual(2, 2));
     Replica replica =

@@ -13,6 +13,10 @@ public final class CheckpointSchedule {
   private static final double MINIMUM_LOAD = 1.0 / 32;
 
   private static final long RETRY_DELAY_MILLIS = 10_000;
+
+  /** A peer that always lags still writes checkpoints. */
+  private static final int MAX_POSTPONEMENT_COUNT = 60;
+
   private static final long NEVER = Long.MAX_VALUE;
 
   private final StorageEnvironment environment;
@@ -22,6 +26,7 @@ public final class CheckpointSchedule {
   private long dueMillis = NEVER;
   private long retryMillis;
   private boolean isCatchingUp;
+  private int postponementCount;
 
   public CheckpointSchedule(StorageEnvironment environment) {
     this.environment = environment;
@@ -53,6 +58,7 @@ public final class CheckpointSchedule {
     if (load < (isIdle ? MINIMUM_LOAD : 1) || isBackingOff()) {
       dueMillis = NEVER;
       isCatchingUp = false;
+      postponementCount = 0;
       return false;
     }
     if (dueMillis == NEVER) {
@@ -64,6 +70,7 @@ public final class CheckpointSchedule {
     }
     dueMillis = NEVER;
     isCatchingUp = false;
+    postponementCount = 0;
     return true;
   }
 
@@ -74,6 +81,14 @@ public final class CheckpointSchedule {
   public void recordComposition() {
     dueMillis = NEVER;
     isCatchingUp = true;
+  }
+
+  /** Restarts the delay, a limited number of times for each checkpoint. */
+  public void postponeCheckpoint() {
+    if (postponementCount < MAX_POSTPONEMENT_COUNT) {
+      postponementCount++;
+      dueMillis = NEVER;
+    }
   }
 
   public boolean isBackingOff() {

@@ -128,6 +128,10 @@ final class Checkpointer {
     schedule.recordComposition();
   }
 
+  void postponeCheckpoint() {
+    schedule.postponeCheckpoint();
+  }
+
   /** Queues a job, which fails without starting if the replica is closed by its turn. */
   <T> CompletableFuture<T> enqueueJob(Supplier<CompletableFuture<T>> job) {
     CompletableFuture<T> result =

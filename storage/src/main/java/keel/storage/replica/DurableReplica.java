@@ -436,6 +436,11 @@ public final class DurableReplica implements Replica {
   }
 
   @Override
+  public void postponeCheckpoint() {
+    checkpointer.postponeCheckpoint();
+  }
+
+  @Override
   public void runMaintenance() {
     // A failed replica is still read until its process has closed it.
     checkpointer.getCheckpoint().listTables().forEach(RecordTable::expireChecks);
