@@ -11,11 +11,16 @@ import java.time.Duration;
  */
 final class OldGenerationCollector {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
-  private static final long HEADROOM_BYTES = 16L << 20;
-  private static final int GROWTH_FACTOR = 12;
+  private static final long HEADROOM_BYTES = 24L << 20;
+  private static final long MAX_POSTPONED_BYTES = 128L << 20;
+  private static final int GROWTH_FACTOR = 8;
   private static final String SERIAL_POOL_NAME = "Tenured Gen";
 
-  private OldGenerationCollector() {}
+  private long liveBytes;
+  private long usedBytes;
+
+  /** The growth of all intervals, of which a quarter is forgotten in each. */
+  private long recentGrowthBytes;
 
   static void startThread() {
     Thread.ofPlatform().name("keel-heap").daemon().start(OldGenerationCollector::watchHeap);
@@ -35,23 +40,31 @@ final class OldGenerationCollector {
     }
   }
 
-  /**
-   * The factor keeps the total cost of collections linear while the live data grows. What the last
-   * interval has added is probably live too, as in a merge, and counts several times.
-   */
   private static void watchPool(MemoryPoolMXBean pool) throws InterruptedException {
-    long liveBytes = 0;
-    long usedBytes = 0;
+    OldGenerationCollector collector = new OldGenerationCollector();
     while (true) {
-      long previousBytes = usedBytes;
-      usedBytes = pool.getUsage().getUsed();
-      if (usedBytes
-          > 2 * liveBytes + HEADROOM_BYTES + GROWTH_FACTOR * (usedBytes - previousBytes)) {
+      if (collector.pollDue(pool.getUsage().getUsed())) {
         System.gc();
-        liveBytes = pool.getUsage().getUsed();
-        usedBytes = liveBytes;
+        collector.recordCollection(pool.getUsage().getUsed());
       }
       Thread.sleep(POLL_INTERVAL);
     }
+  }
+
+  /**
+   * Is called once in each interval. The headroom grows with the live data, which keeps the total
+   * cost of collections linear. A collection stalls every save and frees little during a merge, so
+   * recent growth postpones it, within a limit that bounds the peak.
+   */
+  boolean pollDue(long currentBytes) {
+    recentGrowthBytes = recentGrowthBytes * 3 / 4 + Math.max(0, currentBytes - usedBytes);
+    usedBytes = currentBytes;
+    long postponedBytes = Math.min(GROWTH_FACTOR * recentGrowthBytes, MAX_POSTPONED_BYTES);
+    return usedBytes > liveBytes + liveBytes / 2 + HEADROOM_BYTES + postponedBytes;
+  }
+
+  void recordCollection(long remainingBytes) {
+    liveBytes = remainingBytes;
+    usedBytes = remainingBytes;
   }
 }
