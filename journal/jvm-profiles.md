@@ -23,7 +23,7 @@ and the variants alternated. Each figure is one run.
 | The same, 2^18 | | 4.5, 7.3 (0.9, 0.5); 4.5, 7.4 |
 | The same, 2^20 | | 5.0, 8.1 (0.6, 0.5) |
 | The training run without C2, 2^16 and 2^18 | 0.67, 1.0 | 4.4, 7.7; 6.0, 9.5 |
-| **The training run, 2^16 and 2^18** | 0.69, 1.0 | 4.4, 7.5; 5.2, 8.4 |
+| The training run with C2, 2^16 and 2^18 | 0.69, 1.0 | 4.4, 7.5; 5.2, 8.4 |
 
 ## Why it works
 
@@ -37,6 +37,10 @@ C1 alone is as good for a first heal, but a warm peer is 1.45 times as fast with
 - It compiles a method after 32 calls, since the cache names only compiled methods. In a heal, about 40 methods then get profiling code instead of 530.
 - Four peers merge instead of two, with event streams, page reads and the conflict count.
 - Sixteen clients save at once. One client had waited for 6,000 `fsync` rounds: 37 s on a busy disk, of a timeout of 60 s, after which the build has no cache.
+- The first version had 100 sections and all tiers. At a load average of 75 it exceeded a timeout of 120 s. It now has 40 sections, stops at tier 2, and
+  has five minutes. At a load average of 100, tier 2 took 78 CPU s against 130. Heals of 80,000 edits with its cache took 3.1, 3.3 and 2.7 CPU s against 3.8, 4.1 and 3.3,
+  and those of 980,000 took 19.5 and 20.3 against 20.2 and 16.6. So the list of compiled methods is the gain, and the type profiles are not.
+- It does not reach `CombiningDecoder`, which so gets the JVM's usual tiers.
 
 ## Cost
 

@@ -35,8 +35,8 @@ import org.jspecify.annotations.Nullable;
  * journal/jvm-start.md and journal/jvm-profiles.md.
  */
 final class TrainingRun {
-  private static final Duration TIMEOUT = Duration.ofMinutes(2);
-  private static final int SECTION_COUNT = 100;
+  private static final Duration TIMEOUT = Duration.ofMinutes(5);
+  private static final int SECTION_COUNT = 40;
   private static final int CLIENT_COUNT = 16;
 
   /** Edits that span less time are sent as they are, and not as a composition. */
