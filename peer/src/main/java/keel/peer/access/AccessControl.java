@@ -261,7 +261,9 @@ public final class AccessControl {
       throw new AccessException("the writer " + id + " of the file is refused: " + refusal);
     }
     Enrollment claimed = Enrollment.read(reader);
-    Objects.requireNonNull(gossip).addDevice(new Enrollment(id, claimed.name(), claimed.tag()), 0);
+    // A readmitted writer has proved the current secret, but enrolled under a retired one.
+    long tag = policy.hasCurrentSecret() ? policy.computeEnrollmentTag(id) : claimed.tag();
+    Objects.requireNonNull(gossip).addDevice(new Enrollment(id, claimed.name(), tag), 0);
     gossip.addPublicKey(publicKey);
     return Roster.sanitizeName(claimed.name());
   }
