@@ -1,6 +1,5 @@
 package keel.peer.exchangefile;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
@@ -19,7 +18,6 @@ import keel.core.EditRange;
 import keel.core.HistoryPart;
 import keel.core.Version;
 import keel.core.document.BlobReferences;
-import keel.core.document.Document;
 import keel.peer.access.AccessControl;
 import keel.peer.access.Device;
 import keel.peer.link.AccessPolicy;
@@ -32,6 +30,7 @@ import keel.replication.version.Counters;
 import keel.replication.version.EditRanges;
 import keel.storage.DifferenceCursor;
 import keel.storage.Replica;
+import keel.storage.StoredEdits;
 import keel.storage.segment.SiteRanges;
 import org.jspecify.annotations.Nullable;
 
@@ -135,36 +134,21 @@ public final class ExchangeWriter {
         && (stored == null
             || (receipt.millis() > stored.millis()
                 && !receipt.counters().isCoveredBy(stored.version())))) {
-      return new DeviceReport(
-          receipt.millis(), peer.callTask(() -> addOldSites(receipt.counters())));
+      return new DeviceReport(receipt.millis(), recoverCounters(receipt));
     }
     return stored != null ? stored : new DeviceReport(0, new Counters());
   }
 
-  /**
-   * A full receipt omits the sites that changed first. Those that began before half of the listed
-   * ones are assumed to be held; the importer checks that.
-   */
-  private Counters addOldSites(Counters listed) {
-    Document document = peer.replica().getDocument();
-    LongArrayList startTimestamps = new LongArrayList();
-    listed.forEachSite(
-        (site, _) ->
-            startTimestamps.add(
-                document.getVersion().getCounter(site) > 0 ? document.getStartTimestamp(site) : 0));
-    if (listed.size() >= Receipt.MAX_SITE_COUNT) {
-      startTimestamps.sort(null);
-      long median = startTimestamps.getLong(startTimestamps.size() / 2);
-      document
-          .getVersion()
-          .forEachSite(
-              (site, counter) -> {
-                if (listed.getCounter(site) == 0 && document.getStartTimestamp(site) < median) {
-                  listed.setCounter(site, counter);
-                }
-              });
-    }
-    return listed;
+  private Counters recoverCounters(Receipt receipt) {
+    record History(Counters version, StoredEdits edits) {}
+    History own =
+        peer.callTask(
+            () ->
+                new History(
+                    Counters.copyOf(peer.replica().getDocument().getVersion()),
+                    peer.replica().getStoredEdits()));
+    return OmittedSites.recoverCounters(
+        receipt, own.version, consumer -> own.edits.forEachEditBackward(null, consumer));
   }
 
   private DeviceReport createReport(List<String> hashes) {

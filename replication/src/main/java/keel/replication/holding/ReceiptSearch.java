@@ -49,12 +49,7 @@ final class ReceiptSearch implements Tally {
   private void addReceipt(Receipt receipt) {
     if (receipt.deviceKey() == deviceKey
         && (latest == null || receipt.millis() > latest.millis())) {
-      latest =
-          new Receipt(
-              deviceKey,
-              receipt.millis(),
-              receipt.isFetching(),
-              Counters.copyOf(receipt.counters()));
+      latest = receipt.withCounters(Counters.copyOf(receipt.counters()));
     }
   }
 }

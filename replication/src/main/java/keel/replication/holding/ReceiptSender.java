@@ -2,12 +2,15 @@ package keel.replication.holding;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import keel.core.ByteWriter;
 import keel.core.Version;
@@ -72,40 +75,42 @@ final class ReceiptSender {
       return;
     }
     long nowMillis = context.scheduler.getWallClockMillis();
-    Counters counters = listRecentCounters();
+    Version version = context.replica.getSendableVersion();
+    updateRecentSites(version);
+    LongList bucketDigests =
+        previousCounters.size() > Receipt.MAX_SITE_COUNT
+            ? SiteBuckets.computeDigests(version)
+            : LongList.of();
+    Map<Connection, Counters> changes = new LinkedHashMap<>();
+    due.forEach(
+        connection -> changes.put(connection, listChanges(getRecipient(connection), version)));
     isFlushing = true;
     context.awaitResult(
         flusher.get(),
         _ -> {
           isFlushing = false;
-          Receipt receipt =
-              new Receipt(copy.deviceKey(), nowMillis, fetchingTest.getAsBoolean(), counters);
-          due.forEach(connection -> sendReceipt(connection, receipt, digest));
+          boolean isStillFetching = fetchingTest.getAsBoolean();
+          changes.forEach(
+              (connection, changed) ->
+                  sendReceipt(
+                      connection,
+                      new Receipt(
+                          copy.deviceKey(), nowMillis, isStillFetching, changed, bucketDigests),
+                      digest));
         },
         _ -> isFlushing = false);
   }
 
   private void sendReceipt(Connection connection, Receipt receipt, long digest) {
     Recipient recipient = getRecipient(connection);
-    if (recipient.counters.size() > 2 * Receipt.MAX_SITE_COUNT) {
-      recipient.counters = new Counters();
-    }
     ByteWriter writer = MessageType.RECEIPT.startMessage();
     boolean isFirst = recipient.counters.size() == 0;
     writer.writeByte(isFirst ? 1 : 0);
     if (isFirst) {
       writer.writeLong(copy.copyId());
     }
-    Counters changed = new Counters();
-    receipt
-        .counters()
-        .forEachSite(
-            (site, counter) -> {
-              if (recipient.counters.setCounter(site, counter) != counter) {
-                changed.setCounter(site, counter);
-              }
-            });
-    new Receipt(copy.deviceKey(), receipt.millis(), receipt.isFetching(), changed).writeTo(writer);
+    receipt.counters().forEachSite(recipient.counters::setCounter);
+    receipt.writeTo(writer);
     recipient.digest = digest;
     recipient.isFetching = receipt.isFetching();
     recipient.dueMillis =
@@ -117,8 +122,7 @@ final class ReceiptSender {
    * The replica lists its sites in the order in which it learned of them, so the oldest are dropped
    * first.
    */
-  private Counters listRecentCounters() {
-    Version version = context.replica.getSendableVersion();
+  private void updateRecentSites(Version version) {
     int[] index = {0};
     version.forEachSite(
         (site, counter) -> {
@@ -131,9 +135,23 @@ final class ReceiptSender {
             recentSites.removeFirstLong();
           }
         });
-    Counters counters = new Counters(recentSites.size());
-    recentSites.forEach(site -> counters.setCounter(site, version.getCounter(site)));
-    return counters;
+  }
+
+  /** Includes each site that {@code recipient} was told of, so none of its counters is outdated. */
+  private Counters listChanges(Recipient recipient, Version version) {
+    if (recipient.counters.size() > 2 * Receipt.MAX_SITE_COUNT) {
+      recipient.counters = new Counters();
+    }
+    Counters changed = new Counters();
+    LongConsumer addIfChanged =
+        site -> {
+          if (version.getCounter(site) != recipient.counters.getCounter(site)) {
+            changed.setCounter(site, version.getCounter(site));
+          }
+        };
+    recentSites.forEach(addIfChanged);
+    recipient.counters.forEachSite((site, _) -> addIfChanged.accept(site));
+    return changed;
   }
 
   private Recipient getRecipient(Connection connection) {

@@ -16,7 +16,7 @@ import keel.replication.wire.StateEnvelope;
  */
 final class ReceiptTable {
   /** "KEELRCPT" in ASCII, little-endian. */
-  private static final StateEnvelope ENVELOPE = new StateEnvelope(0x545043524c45454bL, 2);
+  private static final StateEnvelope ENVELOPE = new StateEnvelope(0x545043524c45454bL, 3);
 
   private static final int MAX_DEVICE_COUNT = 64;
 
@@ -54,9 +54,7 @@ final class ReceiptTable {
             connection, _ -> new Sender(CopyKey.UNKNOWN_COPY_ID, new Counters()));
     Counters counters = sender.counters;
     change.counters().forEachSite(counters::setCounter);
-    putReceipt(
-        new CopyKey(change.deviceKey(), sender.copyId),
-        new Receipt(change.deviceKey(), change.millis(), change.isFetching(), counters));
+    putReceipt(new CopyKey(change.deviceKey(), sender.copyId), change.withCounters(counters));
   }
 
   /**
