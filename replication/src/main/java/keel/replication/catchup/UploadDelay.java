@@ -20,7 +20,10 @@ final class UploadDelay {
 
   private UploadDelay() {}
 
-  /** Returns the same delay for each call on one link, and 0 for one site or a fast link. */
+  /**
+   * Returns the same delay for each call on one link, and 0 for one site or a fast link. A far zone
+   * uploads through one gateway, and needs only the time to agree on it.
+   */
   static long computeMillis(Context context, Connection source, EditRange backlog) {
     if (!source.roundTrip.isSlow()) {
       return 0;
@@ -30,6 +33,6 @@ final class UploadDelay {
         new SplittableRandom(Hashes.combine(context.instanceId, source.instanceId)).nextDouble();
     return Math.min(
         (long) (DOUBLING_MILLIS * Math.log1p(uniform * (siteCount - 1)) / Math.log(2)),
-        Tuning.FALLBACK_MILLIS);
+        source.isFar() ? Tuning.POLL_MILLIS : Tuning.FALLBACK_MILLIS);
   }
 }

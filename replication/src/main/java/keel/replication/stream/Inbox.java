@@ -62,6 +62,11 @@ public final class Inbox {
   /** The time at which the first item became the first. */
   private long progressMillis;
 
+  // The arguments and the result of the latest comparison in isQueued.
+  private @Nullable Marker comparedMarker;
+  private long comparedChangeCount;
+  private boolean isComparedMarkerQueued;
+
   Inbox(Context context, Connection connection, StreamCompressor compressor) {
     this.context = context;
     this.connection = connection;
@@ -125,13 +130,15 @@ public final class Inbox {
             >= Tuning.POLL_MILLIS + connection.roundTrip.getLatestMillis();
   }
 
-  /** A marker that {@code queued} covers needs no download, so a fast link goes on behind it. */
-  boolean acceptsEdits(Version queued) {
-    if (!connection.roundTrip.isSlow()
+  /**
+   * A marker that {@code queue} covers needs no download, so edits go on behind it. Only those of a
+   * slow parent are many enough to be worth a composition.
+   */
+  boolean acceptsEdits(MergeQueue queue) {
+    if ((!connection.roundTrip.isSlow() || connection.remote.isChild())
         && editBytes < Tuning.MAX_BUFFER_BYTES / 2
-        && exchange.isComplete()
         && items.peek() instanceof Marker marker
-        && marker.counters().isCoveredBy(context.version, queued)) {
+        && isQueued(marker, queue)) {
       return true;
     }
     return hasCaughtUp
@@ -140,6 +147,19 @@ public final class Inbox {
             || (context.getMillis() - progressMillis
                     < MAX_BLOCKED_MILLIS + connection.getCongestedMillis()
                 && (editBytes < Outbox.MAX_EDIT_BYTES || items.peek() instanceof Edits)));
+  }
+
+  /** Each round asks, and a marker may name every site. */
+  @SuppressWarnings("ReferenceEquality")
+  private boolean isQueued(Marker marker, MergeQueue queue) {
+    if (marker != comparedMarker || queue.getChangeCount() != comparedChangeCount) {
+      comparedMarker = marker;
+      comparedChangeCount = queue.getChangeCount();
+      isComparedMarkerQueued =
+          exchange.isComplete()
+              && marker.counters().isCoveredBy(context.version, queue.getVersion());
+    }
+    return isComparedMarkerQueued;
   }
 
   void sendQuery() {

@@ -41,6 +41,8 @@ public final class MergeQueue {
     /** The merge that the replica runs in the background, once it is started. */
     @Nullable CompletableFuture<Void> merge;
 
+    private long idCount;
+
     private Entry(
         long sequence, Difference difference, Counters bounds, @Nullable Connection source) {
       this.sequence = sequence;
@@ -53,13 +55,34 @@ public final class MergeQueue {
 
   final ArrayDeque<Entry> entries = new ArrayDeque<>();
 
+  private final Version mergedVersion;
   private Counters version = new Counters();
   private long editCount;
+  private long idCount;
   private long addedCount;
+
+  MergeQueue(Version mergedVersion) {
+    this.mergedVersion = mergedVersion;
+  }
 
   /** Returns the counters that the version reaches once all entries are merged. */
   public Version getVersion() {
     return version;
+  }
+
+  /** Returns the number of sites of {@link #getVersion}. */
+  public int getSiteCount() {
+    return version.size();
+  }
+
+  /** Returns the ids that the entries added to the version and the queue when they were queued. */
+  public long getIdCount() {
+    return idCount;
+  }
+
+  /** Returns a number that grows whenever an entry is added or removed. */
+  long getChangeCount() {
+    return 2 * addedCount - entries.size();
   }
 
   public long getEditCount() {
@@ -69,6 +92,8 @@ public final class MergeQueue {
   Entry addEntry(Difference difference, Counters bounds, @Nullable Connection source) {
     Entry entry = new Entry(++addedCount, difference, bounds, source);
     entries.add(entry);
+    entry.idCount = EditRanges.countIds(EditRanges.subtract(entry.end, mergedVersion, version));
+    idCount += entry.idCount;
     entry.end.forEachSite(version::raiseCounter);
     editCount += difference.editCount();
     return entry;
@@ -76,6 +101,7 @@ public final class MergeQueue {
 
   void removeFirstEntry() {
     Entry removed = entries.remove();
+    idCount -= removed.idCount;
     editCount -= removed.difference.editCount();
     if (entries.isEmpty()) {
       version = new Counters();

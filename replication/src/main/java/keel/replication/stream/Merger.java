@@ -243,7 +243,9 @@ public final class Merger {
       if (first.merge != null) {
         first.merge.join();
         context.trace("has merged it");
-        streams.publishVersion();
+        if (!first.end.isCoveredBy(context.version)) {
+          streams.publishVersion(); // It visits every site, so a batch does it once.
+        }
         queue.removeFirstEntry();
       } else if (mergeGroup(((Difference.Edits) first.difference).edits())) {
         queue.removeFirstEntry();

@@ -20,7 +20,7 @@ import keel.replication.wire.MessageType;
 public final class Streams {
   private record Pair(Inbox inbox, Outbox outbox, StreamCompressor compressor) {}
 
-  final MergeQueue queue = new MergeQueue();
+  final MergeQueue queue;
 
   private final Context context;
   private final ActiveSites activeSites = new ActiveSites();
@@ -30,6 +30,7 @@ public final class Streams {
 
   public Streams(Context context) {
     this.context = context;
+    this.queue = new MergeQueue(context.version);
   }
 
   public List<Inbox> listInboxes() {
@@ -79,7 +80,7 @@ public final class Streams {
   /** Returns whether the neighbour should stream edits, if the link is in the tree. */
   public boolean acceptsEdits(Connection connection) {
     Pair pair = pairs.get(connection);
-    return pair != null && pair.inbox.acceptsEdits(queue.getVersion());
+    return pair != null && pair.inbox.acceptsEdits(queue);
   }
 
   /**

@@ -65,6 +65,24 @@ class SitesTest {
     assertThat(sites.cluster.listWarnings()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void backlogsCrossInBothDirectionsAtTheSameTime(long seed) {
+    SimulatedSites sites = createYards(seed);
+    sites.editApart(10_000);
+    int editCount =
+        sites.cluster.peers.stream()
+            .mapToInt(peer -> peer.replica.edits.size())
+            .max()
+            .orElseThrow();
+    sites.cluster.heal();
+    sites.network.runUntil(
+        () -> sites.cluster.peers.stream().anyMatch(peer -> peer.replica.edits.size() > editCount),
+        4000);
+
+    assertThat(sites.cluster.awaitConvergence()).isLessThan(500);
+  }
+
   @Test
   void joinersOfOneSiteShareOneCheckpoint() {
     SimulatedSites sites = new SimulatedSites(1, 10, 0, new AccessLink(10, 80));

@@ -2,11 +2,14 @@ package keel.simulator.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.stream.IntStream;
 import keel.core.Edit;
 import keel.simulator.network.AccessLink;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -106,6 +109,29 @@ class SlowPeerTest {
             .mapToLong(index -> countReceivedBytes(laptops.get(index)) - before.get(index))
             .summaryStatistics();
     assertThat((double) byteCounts.getMin()).isGreaterThan(byteCounts.getAverage() / 3);
+  }
+
+  @Test
+  void roundsDuringAMergeDoNotVisitTheSitesOfTheBacklog() {
+    assertThat(measureAllocationInMerge(16_000)).isLessThan(3 * measureAllocationInMerge(1000) / 2);
+  }
+
+  /** Returns the bytes that 2 s of live edits allocate while a peer merges a backlog. */
+  private static long measureAllocationInMerge(int siteCount) {
+    SimulatedCluster cluster = new SimulatedCluster(1, 3);
+    SimulatedPeer desk = cluster.peers.getFirst();
+    SimulatedPeer laptop = cluster.peers.getLast();
+    laptop.replicator.setOnline(false);
+    for (int site = 1; site <= siteCount; site++) {
+      laptop.replicator.publishLocalEdit(laptop.replica.createEdit(site, 64, new byte[30]));
+    }
+    cluster.peers.forEach(peer -> peer.replica.mergeMicros = 10_000_000 / siteCount);
+    laptop.replicator.setOnline(true);
+    cluster.network.runFor(2000);
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+    runLoad(cluster, List.of(desk), 2000);
+    return threads.getCurrentThreadAllocatedBytes() - startBytes;
   }
 
   private static long countReceivedBytes(SimulatedPeer peer) {
