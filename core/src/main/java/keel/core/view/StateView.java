@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.RandomAccess;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import keel.core.ArchiveUnavailableException;
@@ -34,6 +35,7 @@ import keel.core.state.Node;
 import keel.core.state.NodeSource;
 import keel.core.state.OrderKeys;
 import keel.core.state.PackedIds;
+import keel.core.state.SiteTable;
 import keel.core.tree.ChildLists;
 import keel.core.tree.Joins;
 import keel.core.tree.NodeLookup;
@@ -195,18 +197,7 @@ public abstract class StateView implements DocumentView {
     }
     roots.trim();
     roots.unstableSort(header.sites::compareIds);
-    // A memory area has millions of roots, so an id is unpacked when it is read.
-    return new AbstractList<>() {
-      @Override
-      public Id get(int index) {
-        return header.sites.unpack(roots.getLong(index));
-      }
-
-      @Override
-      public int size() {
-        return roots.size();
-      }
-    };
+    return new UnpackingList(roots, header.sites);
   }
 
   @Override
@@ -398,5 +389,26 @@ public abstract class StateView implements DocumentView {
       result.add(header.sites.unpack(ids.getLong(index)));
     }
     return result;
+  }
+
+  /** A memory area has millions of roots, so an id is unpacked when it is read. */
+  private static final class UnpackingList extends AbstractList<Id> implements RandomAccess {
+    private final LongList ids;
+    private final SiteTable sites;
+
+    UnpackingList(LongList ids, SiteTable sites) {
+      this.ids = ids;
+      this.sites = sites;
+    }
+
+    @Override
+    public Id get(int index) {
+      return sites.unpack(ids.getLong(index));
+    }
+
+    @Override
+    public int size() {
+      return ids.size();
+    }
   }
 }

@@ -38,7 +38,7 @@ public final class JsonLinesExporter {
     PositionJson positions =
         scope != ExportScope.ALL && new CachingView(document).getRules() == MergeRules.FORMAT_2
             ? null
-            : new PositionJson(document);
+            : new PositionJson(document, memoryRoots);
     try (JsonGenerator json = Json.createGenerator(output)) {
       // The first line has no parent, so that a subtree can be imported too.
       document.walkWithConflicts(

@@ -2,11 +2,13 @@ package keel.formats.jsonl;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import keel.core.DocumentView;
 import keel.core.Id;
@@ -27,22 +29,38 @@ final class PositionJson {
   private record CellPosition(String column, int emptyColumnCount) {}
 
   private final ManualTree tree;
-  private final Set<Id> deletedNodes = new HashSet<>();
-  private final Map<Id, Integer> indexes = new HashMap<>();
+  private final DocumentView document;
+
+  /** The latest deleted node and its deleted ancestors, the innermost last. */
+  private final List<Id> deletedPath = new ArrayList<>();
+
+  /** In ascending order. A memory area has millions, so they are in no hash map. */
+  private final List<Id> memoryRoots;
+
+  /** For each of those, its index among all its siblings; -1 until one of them is written. */
+  private final int[] rootIndexes;
+
   private final Set<Id> readTables = new HashSet<>();
   private final Map<Id, CellPosition> columnsByEntry = new HashMap<>();
 
-  PositionJson(DocumentView document) {
+  PositionJson(DocumentView document, List<Id> memoryRoots) {
+    this.document = document;
+    this.memoryRoots = memoryRoots;
+    rootIndexes = new int[memoryRoots.size()];
+    Arrays.fill(rootIndexes, -1);
     tree = new ManualTree(document);
   }
 
-  /** Must receive each node after its parent. */
+  /** Must receive the nodes in preorder. */
   void writePosition(JsonGenerator json, NodeView node) throws IOException {
     if (node.state() == NodeState.DELETED) {
-      deletedNodes.add(node.id());
-      if (node.parent() != null && !deletedNodes.contains(node.parent())) {
-        writeIndex(json, node.id(), node.parent());
+      while (!deletedPath.isEmpty() && !deletedPath.getLast().equals(node.parent())) {
+        deletedPath.removeLast();
       }
+      if (node.parent() != null && deletedPath.isEmpty()) {
+        json.writeNumberField("index", findIndex(node.id(), node.parent()));
+      }
+      deletedPath.add(node.id());
     } else if (node.state() == NodeState.RETAINED
         && (Grids.holdsCells(node.type()) || Role.fromType(node.type()) == Role.TABLE)) {
       readColumns(node);
@@ -55,14 +73,19 @@ final class PositionJson {
     }
   }
 
-  private void writeIndex(JsonGenerator json, Id node, Id parent) throws IOException {
-    if (!indexes.containsKey(node)) {
-      List<Id> siblings = tree.getDocument().getAllChildren(parent);
-      for (int index = 0; index < siblings.size(); index++) {
-        indexes.put(siblings.get(index), index);
+  private int findIndex(Id node, Id parent) {
+    int rank = Collections.binarySearch(memoryRoots, node);
+    if (rank >= 0 && rootIndexes[rank] >= 0) {
+      return rootIndexes[rank];
+    }
+    List<Id> siblings = document.getAllChildren(parent);
+    for (int index = 0; index < siblings.size(); index++) {
+      int siblingRank = Collections.binarySearch(memoryRoots, siblings.get(index));
+      if (siblingRank >= 0) {
+        rootIndexes[siblingRank] = index;
       }
     }
-    json.writeNumberField("index", Objects.requireNonNull(indexes.get(node)));
+    return siblings.indexOf(node);
   }
 
   private void readColumns(NodeView part) {

@@ -80,6 +80,14 @@ public final class CompressedRecords {
     offsets[3 * recordCount + 2] = structureOffset;
   }
 
+  long countRetainedBytes() {
+    return (long) Long.BYTES * keys.length
+        + (long) Integer.BYTES * offsets.length
+        + headers.length
+        + texts.length
+        + structures.length;
+  }
+
   private static ByteReader openField(ByteReader columns) {
     int start = columns.advance(columns.readCount());
     return new ByteReader(columns.getArray(), start, columns.getPosition());

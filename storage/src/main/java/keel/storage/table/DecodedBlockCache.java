@@ -20,6 +20,13 @@ final class DecodedBlockCache {
   private static final int MIN_CAPACITY_LIMIT = 1024;
   private static final int MAX_CAPACITY_LIMIT = 4096;
 
+  /** They divide these bytes too. A block with a much edited section is many times as large. */
+  private static final long SHARED_BYTES =
+      Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 5);
+
+  /** Larger arrays are not taken over, or in the end each block would have the largest. */
+  private static final int MAX_REUSED_BYTES = 3 * MemorySegmentTable.BLOCK_BYTES;
+
   private static final int CAPACITY_INCREMENT = 8;
 
   /** An interval with fewer lookups is not part of a merge. */
@@ -31,11 +38,14 @@ final class DecodedBlockCache {
   private int capacity = MIN_CAPACITY;
   private int lookupCount;
   private volatile int capacityLimit = MAX_CAPACITY_LIMIT;
+  private volatile long byteLimit = SHARED_BYTES;
+  private long byteCount;
 
   /** Limits further growth to the share of one of {@code segmentCount} segments. Thread-safe. */
   void shareCapacity(int segmentCount) {
     capacityLimit =
         Math.clamp(SHARED_CAPACITY / segmentCount, MIN_CAPACITY_LIMIT, MAX_CAPACITY_LIMIT);
+    byteLimit = SHARED_BYTES / segmentCount;
   }
 
   /** The result is valid until the next {@link #addBlock}. */
@@ -51,9 +61,16 @@ final class DecodedBlockCache {
       capacity = Math.min(capacityLimit, capacity + CAPACITY_INCREMENT);
     }
     decodedIndexes.set(blockIndex);
-    CompressedRecords block =
-        blocks.size() < capacity ? new CompressedRecords() : blocks.removeFirst();
+    CompressedRecords block = null;
+    while (blocks.size() >= capacity || byteCount > byteLimit) {
+      block = blocks.removeFirst();
+      byteCount -= block.countRetainedBytes();
+    }
+    if (block == null || block.countRetainedBytes() > MAX_REUSED_BYTES) {
+      block = new CompressedRecords();
+    }
     block.load(encoded);
+    byteCount += block.countRetainedBytes();
     blocks.put(blockIndex, block);
     return block;
   }
@@ -62,6 +79,7 @@ final class DecodedBlockCache {
   void endInterval() {
     if (lookupCount < MIN_BUSY_LOOKUP_COUNT) {
       blocks.clear();
+      byteCount = 0;
       decodedIndexes.clear();
       capacity = MIN_CAPACITY;
     }

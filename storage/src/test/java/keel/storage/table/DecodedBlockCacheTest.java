@@ -64,6 +64,25 @@ class DecodedBlockCacheTest {
   }
 
   @Test
+  void largeRecordsDoNotMultiplyTheRetainedBytes() {
+    byte[] large =
+        CompressedRecords.encode(List.of(new NodeRecord(1, new byte[200_000], true, 0, 0, 0)));
+    cache.shareCapacity(8);
+    for (int lookup = 0; lookup < 4 * BLOCK_COUNT; lookup++) {
+      int index = lookup % BLOCK_COUNT;
+      if (cache.findBlock(index) == null) {
+        cache.addBlock(index, new ByteReader(index % 7 == 0 ? large : BLOCKS.get(index)));
+      }
+    }
+    assertThat(
+            IntStream.range(0, BLOCK_COUNT)
+                .mapToObj(cache::findBlock)
+                .mapToLong(block -> block == null ? 0 : block.countRetainedBytes())
+                .sum())
+        .isBetween(1L << 20, 17L << 20);
+  }
+
+  @Test
   void truncatedBlockIsNotCachedAndDamagesNoOtherBlock() {
     readBlocks(32);
     byte[] encoded = BLOCKS.get(32);
