@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 import keel.core.ByteReader;
 import keel.core.ByteWriter;
 import keel.core.Conflict;
@@ -90,6 +91,25 @@ class StoredConflictIndexTest {
   }
 
   @Test
+  void titleOfAncestorOrMoveWithinItRepeatsNoSearchOfOtherDescendants() {
+    List<Integer> searchCounts = new ArrayList<>();
+    for (int chapterCount : List.of(10, 40)) {
+      // The search for a late edit reads all ancestors.
+      Replica replica = createConflicts(new MemoryDisk(), chapterCount, Operation.Delete::new);
+      Id root = replica.getDocument().getRootId();
+      save(runtime, replica, new Operation.Relabel(root, "Second edition"));
+      save(
+          runtime,
+          replica,
+          new Operation.Move(Fixtures.getChapter(replica, 1), root, Position.FIRST));
+
+      assertThat(assertEqualsFullSearch(replica.getDocument())).hasSize(5 * chapterCount);
+      searchCounts.add(replica.getDocument().header.conflicts.getUnstoredSearchCount());
+    }
+    assertThat(searchCounts.getLast()).isEqualTo(searchCounts.getFirst()).isLessThan(20);
+  }
+
+  @Test
   void rebuildsMissingDamagedStaleOrForeignFiles() throws IOException {
     MemoryDisk foreign = new MemoryDisk();
     createConflicts(foreign, 3);
@@ -134,14 +154,19 @@ class StoredConflictIndexTest {
     return document.header.conflicts.getUnstoredSearchCount();
   }
 
-  /** Returns a replica with a conflict in each paragraph, whose index is stored. */
   private Replica createConflicts(MemoryDisk disk, int chapterCount) {
+    return createConflicts(disk, chapterCount, node -> new Operation.Relabel(node, "Bow"));
+  }
+
+  /** Returns a replica with a conflict in each paragraph, whose index is stored. */
+  private Replica createConflicts(
+      MemoryDisk disk, int chapterCount, Function<Id, Operation> ownEdit) {
     Fixtures.create(runtime, disk, createManual(chapterCount, 5));
     Replica replica = open(disk);
     Replica remote = join(runtime, replica, new MemoryDisk());
     for (NodeView node : listNodes(replica)) {
       if (node.type().equals("para")) {
-        save(runtime, replica, new Operation.Relabel(node.id(), "Bow"));
+        save(runtime, replica, ownEdit.apply(node.id()));
         save(runtime, remote, new Operation.Relabel(node.id(), "Stern"));
       }
     }

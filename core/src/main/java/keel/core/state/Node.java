@@ -25,6 +25,8 @@ public final class Node {
   private static final long BOUNDARY_MASK =
       EntryKind.CHILD_BOUNDARY.getMask() | EntryKind.TEXT_BOUNDARY.getMask();
 
+  private static final long ALL_KINDS_MASK = -1;
+
   private static final long[] NO_CHILDREN = {};
   private static final int[][] NO_KEYS = {};
 
@@ -73,6 +75,12 @@ public final class Node {
 
   /** Set by each read of the child count, which precedes any read of a child; not stored. */
   public boolean hasReadChildren;
+
+  /**
+   * Has the mask of each kind of entry that is read, apart from placements, delete markers and
+   * boundaries; not stored.
+   */
+  public long readKindMask;
 
   /**
    * At least the visible children of a retained node, or null if they are unknown; not stored.
@@ -172,6 +180,7 @@ public final class Node {
    * #before}, its children are valid only until those of this node change.
    */
   public Node copy() {
+    readKindMask = ALL_KINDS_MASK;
     return new Node(this);
   }
 
@@ -201,6 +210,7 @@ public final class Node {
 
   /** Returns all entries but the characters, in {@link EntryOrder}; not to be modified. */
   public Entry[] getEntries() {
+    readKindMask = ALL_KINDS_MASK;
     return entries;
   }
 
@@ -244,25 +254,29 @@ public final class Node {
   }
 
   public Entry.Placement getInitialPlacement() {
-    return (Entry.Placement) entries[getStart(EntryKind.INITIAL)];
+    return (Entry.Placement) entries[countKindsBelow(EntryKind.INITIAL.ordinal())];
   }
 
   /** Returns the kind of the entry at {@code index}. */
   public EntryKind getKind(int index) {
+    readKindMask = ALL_KINDS_MASK;
     return Entry.getKind(entries[index]);
   }
 
   public boolean hasKind(EntryKind kind) {
+    readKindMask |= kind.getMask();
     return (kindMask & kind.getMask()) != 0;
   }
 
   /** Returns the index of the first entry whose kind is {@code kind} or later. */
   public int getStart(EntryKind kind) {
+    readKindMask = ALL_KINDS_MASK;
     return countKindsBelow(kind.ordinal());
   }
 
   /** Returns the index after the last entry whose kind is {@code kind} or earlier. */
   public int getEnd(EntryKind kind) {
+    readKindMask = ALL_KINDS_MASK;
     return countKindsBelow(kind.ordinal() + 1);
   }
 
@@ -270,7 +284,9 @@ public final class Node {
   @SuppressWarnings("unchecked")
   public <E extends Entry> List<E> getList(EntryKind kind) {
     return hasKind(kind)
-        ? (List<E>) Arrays.asList(entries).subList(getStart(kind), getEnd(kind))
+        ? (List<E>)
+            Arrays.asList(entries)
+                .subList(countKindsBelow(kind.ordinal()), countKindsBelow(kind.ordinal() + 1))
         : List.of();
   }
 
@@ -337,6 +353,7 @@ public final class Node {
 
   /** Returns the index of the entry {@code entryId}, or -1. */
   public int findEntry(long entryId) {
+    readKindMask = ALL_KINDS_MASK;
     for (int index = 0; index < entries.length; index++) {
       if (Entry.getId(entries[index]) == entryId) {
         return index;
@@ -394,6 +411,11 @@ public final class Node {
 
   /** As {@link #getEntries}, with the inherited ones. The placements come first. */
   public Entry[] getEffectiveEntries() {
+    readKindMask = ALL_KINDS_MASK;
+    return mergeInheritedEntries();
+  }
+
+  private Entry[] mergeInheritedEntries() {
     if (inheritance == null) {
       return entries;
     }
@@ -406,11 +428,12 @@ public final class Node {
   /** As {@link #getList}, with the inherited entries. */
   @SuppressWarnings("unchecked")
   public <E extends Entry.Ranged> List<E> getEffectiveList(EntryKind kind) {
+    readKindMask |= kind.getMask();
     if (inheritance == null) {
       return getList(kind);
     }
     List<E> list = new ArrayList<>(0);
-    for (Entry entry : getEffectiveEntries()) {
+    for (Entry entry : mergeInheritedEntries()) {
       if (Entry.getKind(entry) == kind) {
         list.add((E) entry);
       }
@@ -427,12 +450,12 @@ public final class Node {
 
   /** Returns the latest placement, whether or not it is in effect. */
   public Entry.Placement getFirstPlacement() {
-    return (Entry.Placement) getEffectiveEntries()[0];
+    return (Entry.Placement) mergeInheritedEntries()[0];
   }
 
   /** Returns the index of the placement {@code placementId} in {@link #getEffectiveEntries}. */
   public int findPlacement(long placementId) {
-    Entry[] effective = getEffectiveEntries();
+    Entry[] effective = mergeInheritedEntries();
     int index = 0;
     while (Entry.getId(effective[index]) != placementId) {
       index++;
@@ -442,7 +465,7 @@ public final class Node {
 
   /** Returns whether a mover has seen the target or delete marker {@code entryId}. */
   public boolean isSuperseded(long entryId) {
-    Entry[] effective = getEffectiveEntries();
+    Entry[] effective = mergeInheritedEntries();
     for (int index = 0; Entry.getKind(effective[index]) == EntryKind.TARGET; index++) {
       if (((Entry.Placement) effective[index]).supersedes(entryId)) {
         return true;
@@ -464,7 +487,7 @@ public final class Node {
   /** Returns whether {@code marker} is weak, and a keep marker of this node overrides it. */
   private boolean overrides(Entry.DeleteMarker marker) {
     if (marker.isWeak() && hasKind(EntryKind.KEEP)) {
-      for (int index = getStart(EntryKind.KEEP);
+      for (int index = countKindsBelow(EntryKind.KEEP.ordinal());
           index < entries.length && entries[index] instanceof Entry.KeepMarker keep;
           index++) {
         if (keep.overridesMarker(marker, id)) {
@@ -478,7 +501,7 @@ public final class Node {
   private List<Entry.DeleteMarker> selectDeleteMarkers(boolean isOverridden) {
     List<Entry.DeleteMarker> markers = new ArrayList<>(1);
     if (mayHaveDeleteMarker()) {
-      for (Entry entry : getEffectiveEntries()) {
+      for (Entry entry : mergeInheritedEntries()) {
         if (entry instanceof Entry.DeleteMarker marker && isSelected(marker, isOverridden)) {
           markers.add(marker);
         }
@@ -498,7 +521,7 @@ public final class Node {
 
   public boolean hasDeleteMarker() {
     if (mayHaveDeleteMarker()) {
-      for (Entry entry : getEffectiveEntries()) {
+      for (Entry entry : mergeInheritedEntries()) {
         if (entry instanceof Entry.DeleteMarker marker && isSelected(marker, false)) {
           return true;
         }

@@ -5,9 +5,9 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The latest changes of a document. A change is a node's packed id, or its complement for the
- * node's child list. The log grows while it has a reader, so that it can hold a bulk merge.
- * Thread-safe; no call blocks for longer than one copy.
+ * The latest changes of a document. Each is one of the {@link NodeAspects}. The log grows while it
+ * has a reader, so that it can hold a bulk merge. Thread-safe; no call blocks for longer than one
+ * copy.
  */
 final class ChangeLog {
   /** About 15 s of the usual load. At least half as many changes are always kept. */

@@ -1,11 +1,11 @@
 package keel.core.view;
 
-import java.util.Arrays;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import keel.core.ReadCancelledException;
 import keel.core.WorkScope;
 import keel.core.state.Node;
@@ -51,24 +51,16 @@ public final class ConflictCache {
     if (current == null) {
       return;
     }
+    LongConsumer consumer = current::addChange;
     for (Node node : nodes.getTouchedNodes()) {
       Node before = NodeTable.getBefore(node);
-      current.addChange(
-          before != null && areEqualExceptChildren(before, node) ? ~node.id : node.id);
+      if (before == null) {
+        consumer.accept(node.id);
+      } else {
+        NodeAspects.forEachChange(before, node, consumer);
+      }
     }
     nodes.pendingStates.forEachId(current::addChange);
-  }
-
-  @SuppressWarnings("ReferenceEquality") // A text is immutable, and equals would read all of it.
-  private static boolean areEqualExceptChildren(Node before, Node after) {
-    return before.text == after.text
-        && before.placement == after.placement
-        && before.state == after.state
-        && before.isListed == after.isListed
-        && before.isPinned == after.isPinned
-        && before.mayHaveLateEdit == after.mayHaveLateEdit
-        && Arrays.equals(before.getEntries(), after.getEntries())
-        && Arrays.equals(before.getEffectiveEntries(), after.getEffectiveEntries());
   }
 
   /** Returns the cache of a fork. It records changes only if this one is being queried. */

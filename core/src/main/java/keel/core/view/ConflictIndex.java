@@ -128,13 +128,18 @@ public final class ConflictIndex {
     if (ancestors != null) {
       ancestors.applyChanges(nodes, changes);
     }
+    LongArrayList changedIds = new LongArrayList();
     for (long change : changes) {
-      if (change >= 0) {
-        addPendingSearch(change);
+      if (!NodeAspects.isChildList(change)) {
+        changedIds.add(NodeAspects.getNodeId(change));
       }
       readers.takeSearches(change, this::addPendingSearch);
     }
-    new ConditionCandidates(nodes).forEachCandidate(changes, this::addPendingSearch);
+    changedIds.forEach(this::addPendingSearch);
+    new ConditionCandidates(nodes)
+        .forEachCandidate(
+            SortedIds.sortDistinct(changedIds.elements(), changedIds.size()),
+            this::addPendingSearch);
   }
 
   /**

@@ -53,7 +53,7 @@ final class ReadRecorder extends NodeSource {
       cache.put(id, node);
     }
     if (isRecording && readNodes.add(node)) {
-      node.hasReadChildren = false;
+      NodeAspects.clearReads(node);
     }
     return node;
   }
@@ -68,16 +68,10 @@ final class ReadRecorder extends NodeSource {
     }
   }
 
-  /** Returns the reads in the notation of {@link ChangeLog}. */
+  /** Returns the reads as {@link NodeAspects}. */
   long[] listReads() {
     LongArrayList reads = new LongArrayList(readNodes.size());
-    for (Node node : readNodes) {
-      reads.add(node.id);
-      if (node.hasReadChildren) {
-        reads.add(~node.id);
-      }
-    }
-
+    readNodes.forEach(node -> NodeAspects.forEachRead(node, reads::add));
     return reads.toLongArray();
   }
 }

@@ -11,9 +11,8 @@ import keel.core.ByteReader;
 import keel.core.ByteWriter;
 
 /**
- * For each node and child list, in the notation of {@link ChangeLog}, at least the searches that
- * have read it. Most pairs are in one array, at about 4 bytes each, which is stored as it is. Used
- * by one thread at a time.
+ * For each of the {@link NodeAspects}, at least the searches that have read it. Most pairs are in
+ * one array, at about 4 bytes each, which is stored as it is. Used by one thread at a time.
  *
  * <p>The array has an entry for each read, in ascending order: its distance from the previous read,
  * the byte count of its searches, and the distance of each search from the previous one.
@@ -46,7 +45,8 @@ final class ReaderIndex {
 
   void addSearch(long search, long[] reads) {
     for (long read : reads) {
-      if (read != search) {
+      // Any other change of a node repeats its own search anyway.
+      if (NodeAspects.isChildList(read) || NodeAspects.getNodeId(read) != search) {
         addedPairs.addValue(read, search);
         addedPairCount++;
       }
@@ -126,7 +126,7 @@ final class ReaderIndex {
   }
 
   private static void writeSearches(ByteWriter output, long read, LongArrayList searches) {
-    long previous = getNodeId(read);
+    long previous = NodeAspects.getNodeId(read);
     for (int index = 0; index < searches.size(); index++) {
       if (index == 0 || searches.getLong(index) != previous) {
         output.writeSignedVarint(searches.getLong(index) - previous);
@@ -138,16 +138,12 @@ final class ReaderIndex {
   private void readSearches(ByteReader input, long read, LongConsumer consumer) {
     int byteCount = input.readCount();
     int end = input.getPosition() + byteCount;
-    for (long search = getNodeId(read); input.getPosition() < end; ) {
+    for (long search = NodeAspects.getNodeId(read); input.getPosition() < end; ) {
       search += input.readSignedVarint();
       if (!removedSearches.contains(search)) {
         consumer.accept(search);
       }
     }
-  }
-
-  private static long getNodeId(long read) {
-    return read < 0 ? ~read : read;
   }
 
   private void setEncodedPairs(byte[] pairs) {

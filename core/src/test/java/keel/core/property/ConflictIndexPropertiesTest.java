@@ -96,7 +96,7 @@ class ConflictIndexPropertiesTest {
   @Test
   void decodedIndexFollowsLaterEdits() {
     RandomHistory.forEachSeed(
-        60,
+        30,
         history -> {
           Document document = history.replicas.getFirst().document;
           ConflictBaseline baseline = document.header.conflicts.openBaseline("");

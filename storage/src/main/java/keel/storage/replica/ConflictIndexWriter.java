@@ -52,12 +52,12 @@ final class ConflictIndexWriter {
             });
   }
 
-  /** A search takes about as long as the replay of four changed nodes. */
+  /** After a start, a search takes about as long as the replay of 16 changed nodes. */
   private boolean isWorthwhile() {
     return getCache().getBaseline() != null
         && (hasFailed
             || getCache().getUnstoredSearchCount()
-                > environment.checkpointPolicy().changedNodeCount() / 4);
+                > environment.checkpointPolicy().changedNodeCount() / 16);
   }
 
   private ConflictCache getCache() {

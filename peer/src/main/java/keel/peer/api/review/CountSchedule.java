@@ -18,7 +18,7 @@ final class CountSchedule {
   private static final int MAX_DEFERRAL_SECONDS = 120;
 
   private static final int BACKGROUND_INTERVAL_SECONDS = 60;
-  private static final int MIN_BACKGROUND_WORK = 2_000;
+  private static final int MIN_BACKGROUND_WORK = 300;
 
   private int quietSeconds = BACKGROUND_INTERVAL_SECONDS;
   private int deferredSeconds;
