@@ -67,10 +67,29 @@ copies into the sides of an adjacent conflict, but not the later keys inside it.
 
 So does an undo of the typing that revived a deleted empty paragraph: it deletes the paragraph again, with a colleague's concurrent word. Running that restore without an inverse was not tried.
 
+## Later corrections
+
+| Question | Choice | Rejected |
+| --- | --- | --- |
+| When the peer ends a burst | 7 s after the input that a renewal reports, [counted so that no delay lengthens it](bugs/burst-outlasts-its-input.md) | Only edits extend it: an open composition sends none, and tests with a fixed page clock would depend on the machine's speed. |
+| Tabs that never pause together | [A common pause](bugs/two-tabs-starve-edits.md) once an edit is 6.5 s old | Publishing a prefix: no prefix is free of half words unless all tabs were between words at its end. |
+| A release, join or stop inside a word | [It waits](bugs/unfinished-word-in-release.md). | Capturing the published version: a checkpoint and a snapshot hold only the present one. |
+| A catch-up inside a word | Still merged at once. Backspace, Enter and undo in the hidden word are now tested. | Waiting for the word would add up to 5.5 s to a heal for each typist on its path. |
+
+Two faults above are fixed: [the hidden side's first key](bugs/hidden-side-keeps-word-prefix.md) and [the revived paragraph](bugs/undo-deletes-revived-paragraph.md).
+
+The table of `typing-in-conflict.spec.ts` had a race: whether a colleague's first word arrived before the other's first key, or was deferred, depended on when the page
+had learned of their caret. That explains its varying results, and the ["two values without a conflict"](bugs/junction-doubles-space.md). `BurstSchedule` now fixes the order, and every sequence asserts its exact result.
+
+One is still wrong. A line that is typed before a sentence with a conflict is a part of that sentence until its Enter, so its first digit extends the hidden side to "Use Open the A and wait".
+Starting the range at the digit would give the same text on a choice. The split would have to shrink the side again, which needs to know which of its words were copied.
+
+An edit can still wait over 10 s for a typist who stops inside a word just before it is due: 6.5 s, the word, and the pause of 5.5 s.
+
 ## Costs
 
 - Colleagues see a word when it is finished, and the last one 5.5 s after its last key. An API client's edit waits behind an unfinished word on its peer.
 - A deferred edit delays all later ones on that peer, also those of other sections.
-- On a shared page, the first key after a caret movement waits for the peer, for at most 2 s. It waits for another tab's word, which counts as finished after 15 s.
+- On a shared page, the first key after a caret movement waits for the peer, for at most 2 s. It waits for another tab's word, which counts as finished after 15 s and 10 keys.
 - An editor renews its burst four times a second.
 - An API client that sends single keys without the headers is merged key by key, as before.

@@ -72,18 +72,60 @@ test("a word is published after a crash of the peer", async ({ openRemoteTypists
   await expectTexts(bo.page, ["Torque to 1250"]);
 });
 
-test("two words before a sentence with a digit are both shown", async ({ openRemoteTypists }) => {
-  const [ann, bo] = await openRemoteTypists("Torque to 50 Nm now");
-  for (const typist of [ann, bo]) await typist.selectText("|Torque to 50 Nm now");
+test("a title shows no part of a number to a colleague", async ({ openRemoteTypists }) => {
+  const [ann, bo] = await openRemoteTypists("Go");
+  const title = bo.page.locator(".ProseMirror h1");
+  await ann.selectText("Pumps|");
+  await ann.typeKeys(" 12");
 
-  for (const [annKey, boKey] of ["CW", "ha", "ei", "ct", "k.", "  "]) {
-    await ann.typeKeys(annKey!);
-    await bo.typeKeys(boKey!);
-  }
+  for (let count = 0; count < 3; count++) await waitForRenewal(ann.page);
 
-  expect(await ann.readSectionText()).toMatch(/^(Check Wait\.|Wait\. Check) Torque to 50 Nm now$/);
-  expect(await ann.listSides()).toEqual([]);
+  await expect(title).toHaveText("Pumps");
+  await expect(ann.page.getByTestId("unsent-count")).toContainText("2 edits not yet");
+  await ann.typeKeys("50 ");
+  await expect(title).toHaveText("Pumps 1250");
 });
+
+for (const [keys, expected] of Object.entries({
+  "480 ": "480 M8 50 bar",
+  "480 Nm ": "480 Nm M8 50 bar",
+  "480\n": "480\nM8 50 bar",
+  "480\nUse": "480\nUse M8 50 bar",
+})) {
+  test(`${JSON.stringify(keys)} before a word that has just arrived adds no second space`, async ({
+    openRemoteTypists,
+  }) => {
+    const [ann, bo] = await openRemoteTypists("50 bar");
+    for (const typist of [ann, bo]) await typist.selectText("|50 bar");
+    await ann.endBursts();
+    await ann.typeKeys("M8 ");
+    await expectTexts(bo.page, ["M8 50 bar"]);
+
+    await bo.typeKeys(keys);
+
+    expect(await bo.readSectionText()).toBe(expected);
+  });
+}
+
+for (const pauseMillis of [0, 5000]) {
+  test(`two words before a sentence with a digit are both shown, with ${pauseMillis} ms between their keys`, async ({
+    openRemoteTypists,
+  }) => {
+    const [ann, bo] = await openRemoteTypists("Torque to 50 Nm now");
+    for (const typist of [ann, bo]) await typist.selectText("|Torque to 50 Nm now");
+
+    for (const [annKey, boKey] of ["CW", "ha", "ei", "ct", "k.", "  "]) {
+      await ann.typeKeys(annKey!);
+      await bo.typeKeys(boKey!);
+      for (const { page } of [ann, bo]) await advanceClock(page, pauseMillis);
+    }
+
+    expect(await ann.readSectionText()).toMatch(
+      /^(Check Wait\.|Wait\. Check) Torque to 50 Nm now$/,
+    );
+    expect(await ann.listSides()).toEqual([]);
+  });
+}
 
 for (const pauseMillis of [0, 5000]) {
   test(`two words at one offset are both shown, with ${pauseMillis} ms between their keys`, async ({
@@ -154,25 +196,36 @@ test("a user who never pauses gets a colleague's edit between two words", async 
   expect(await ann.readSectionText()).toBe(`Wait. Stop. Go${" on".repeat(wordCount)}`);
 });
 
-test("a catch-up is merged during a word, which stays whole", async ({ openRemoteTypists }) => {
-  const [ann, bo] = await openRemoteTypists("Use  Nm", "x");
-  const [node, other] = [await bo.peer.findNodeId("Use  Nm"), await bo.peer.findNodeId("x")];
-  await bo.peer.api.setOnline(false);
-  await ann.selectText("Use | Nm");
-  await ann.typeKeys("1");
-  await bo.peer.submitEdit("Bo", { op: "text", node, offset: 4, insert: "346" });
-  for (let count = 0; count < 400; count++) {
-    await bo.peer.submitEdit("Bo", { op: "text", node: other, offset: 0, insert: "x" });
-  }
+for (const [keys, expectedSide] of Object.entries({
+  "2 7 Backspace 5": "Use 125 Nm",
+  "2 5 Enter": "Use 125\u2029 Nm",
+  "2 Control+z 4 8": "Use 48 Nm",
+})) {
+  test(`a catch-up is merged during a word, which stays whole after ${keys}`, async ({
+    openRemoteTypists,
+  }) => {
+    const [ann, bo] = await openRemoteTypists("Use  Nm", "x");
+    const [node, other] = [await bo.peer.findNodeId("Use  Nm"), await bo.peer.findNodeId("x")];
+    await bo.peer.api.setOnline(false);
+    await ann.selectText("Use | Nm");
+    await ann.typeKeys("1");
+    await bo.peer.submitEdit("Bo", { op: "text", node, offset: 4, insert: "346" });
+    for (let count = 0; count < 400; count++) {
+      await bo.peer.submitEdit("Bo", { op: "text", node: other, offset: 0, insert: "x" });
+    }
 
-  await bo.peer.api.setOnline(true);
-  await expectTexts(ann.page, ["Use 346 Nm", "x".repeat(401)]);
-  await ann.typeKeys("27");
-  await ann.page.keyboard.press("Backspace");
-  await ann.typeKeys("5");
+    await bo.peer.api.setOnline(true);
+    await expectTexts(ann.page, ["Use 346 Nm", "x".repeat(401)]);
+    for (const key of keys.split(" ")) {
+      await ann.page.keyboard.press(key);
+      await waitUntilSaved(ann.page);
+    }
 
-  expect((await ann.listSides()).toSorted()).toEqual(["Use 125 Nm", "Use 346 Nm"]);
-});
+    expect((await ann.listSides()).toSorted(), await ann.readSectionText()).toEqual(
+      [expectedSide, "Use 346 Nm"].toSorted(),
+    );
+  });
+}
 
 test("a line break in a cell waits for a colleague's number", async ({ openRemoteTypists }) => {
   const [ann, bo] = await openRemoteTypists("Stop.");

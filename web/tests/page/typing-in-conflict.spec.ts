@@ -1,7 +1,8 @@
 /** Key sequences of two users that conflict, or could. Every word stays whole, shown or in a side. */
 import { SKIPPED_UNDO_NOTICE } from "../../src/common/page-contract";
-import { expect, waitForConvergence, waitUntilSaved } from "../support/fixtures";
+import { expect, waitForConvergence } from "../support/fixtures";
 import { editConcurrently } from "../support/shell";
+import { BurstSchedule } from "./burst-schedule";
 import { expectTexts } from "./support";
 import { test, type Typist } from "./two-typists";
 
@@ -16,15 +17,17 @@ interface Scenario {
   words: string;
   /** The further words that may be, because a user saw them whole. */
   oldWords?: string;
-  expected?: MergeResult;
+  expected: MergeResult;
+  /** The result if B has the lower site id, where that differs. */
+  swappedExpected?: MergeResult;
+  /** The sides are expected to be wrong. */
+  hasKnownFault?: boolean;
 }
 
 interface MergeResult {
   paragraphs: string[];
   /** The sides of all conflicts, in the listed order. U+2029 is a paragraph break. */
   sides: string[];
-  /** The space that separates two concurrent insertions can start a paragraph. */
-  ignoresLeadingSpace?: boolean;
 }
 
 const SCENARIOS: Record<string, Scenario> = {
@@ -71,7 +74,7 @@ const SCENARIOS: Record<string, Scenario> = {
     texts: ["50 bar"],
     steps: ["A:|50 bar", "B:|50 bar", "B:125", "A:4", "B:\n", "A:7", "A:<Backspace>", "A:8 "],
     words: "125 48 50 bar",
-    // No `expected`: whether the Enter conflicts varies between runs with one order of site ids.
+    expected: { paragraphs: ["125", "50 bar"], sides: ["125\u202950 bar", "48 50 bar"] },
   },
   "a correction crosses the undo of an Enter": {
     texts: ["50 bar"],
@@ -103,7 +106,7 @@ const SCENARIOS: Record<string, Scenario> = {
       "B: ",
     ],
     words: "M8 12 48000 50 bar",
-    // No `expected`: the merge shows both values with two spaces between them, and no conflict.
+    expected: { paragraphs: ["48000 50 bar"], sides: ["48000 50 bar", "M8 12 50 bar"] },
   },
   "one of two lines is undone": {
     texts: ["50 bar"],
@@ -119,7 +122,8 @@ const SCENARIOS: Record<string, Scenario> = {
       "A:x ",
     ],
     words: "M8 48 50 bar x",
-    expected: { paragraphs: ["48 ", "M8 x 50 bar"], sides: [], ignoresLeadingSpace: true },
+    expected: { paragraphs: ["48 ", "M8 x 50 bar"], sides: [] },
+    swappedExpected: { paragraphs: ["M8 ", "x 48 ", "50 bar"], sides: [] },
   },
   "an Enter is undone beside an unfinished number": {
     texts: ["50 bar"],
@@ -135,7 +139,7 @@ const SCENARIOS: Record<string, Scenario> = {
       "A:x ",
     ],
     words: "M8 480 50 bar x",
-    // No `expected`: the merge shows both values with two spaces between them, and no conflict.
+    expected: { paragraphs: ["M8 x 50 bar"], sides: ["M8 x 50 bar", "480 50 bar"] },
   },
   "a word precedes a line that ends meanwhile": {
     texts: ["50 bar"],
@@ -206,7 +210,11 @@ const SCENARIOS: Record<string, Scenario> = {
       "A:5",
     ],
     words: "Stop. Y1135 Z114. Open.",
-    expected: { paragraphs: ["Stop. ", "Z114. Y1135 Open."], sides: [] },
+    expected: {
+      paragraphs: ["Stop. ", "Z114. Open."],
+      sides: ["Stop. \u2029Z114. Open.", "Stop. Y1135 Open."],
+    },
+    swappedExpected: { paragraphs: ["Stop. Y1135 ", "Z114. Open."], sides: [] },
   },
   "two lines precede one text": {
     texts: ["Open it."],
@@ -221,31 +229,20 @@ const SCENARIOS: Record<string, Scenario> = {
       "B:olts\n",
     ],
     words: "Use 125 Nm Fit 48 bolts Open it.",
-    expected: {
-      paragraphs: ["Fit 48 bolts", "Use 125 Nm", "Open it."],
-      sides: [],
-      ignoresLeadingSpace: true,
-    },
+    expected: { paragraphs: ["Use 125 Nm", "Fit 48 bolts", "Open it."], sides: [] },
   },
   "two lines precede one word inside a text": {
     texts: ["Stop. 50 bar"],
     steps: ["A:Stop. |50 bar", "B:Stop. |50 bar", "A:Set 125", "B:Use 48", "A:\n", "B:\n"],
     words: "Stop. Set 125 Use 48 50 bar",
-    expected: {
-      paragraphs: ["Stop. Use 48", "Set 125", "50 bar"],
-      sides: [],
-      ignoresLeadingSpace: true,
-    },
+    expected: { paragraphs: ["Stop. Set 125", "Use 48", "50 bar"], sides: [] },
+    swappedExpected: { paragraphs: ["Stop. Use 48", "Set 125", "50 bar"], sides: [] },
   },
   "a first key crosses an Enter": {
     texts: ["50 bar"],
     steps: ["A:|50 bar", "B:|50 bar", "A:125 Nm", "B:4", "A:\n", "B:8 bolts\n"],
     words: "125 Nm 48 bolts 50 bar",
-    expected: {
-      paragraphs: ["48 bolts", "125 Nm", "50 bar"],
-      sides: [],
-      ignoresLeadingSpace: true,
-    },
+    expected: { paragraphs: ["125 Nm", "48 bolts", "50 bar"], sides: [] },
   },
   "a line and a word surround an older conflict": {
     texts: ["Open the valve and wait"],
@@ -262,7 +259,9 @@ const SCENARIOS: Record<string, Scenario> = {
       "A:\n",
     ],
     words: "Use 1250 bolts Open the A B and wait 48",
-    // No `expected`: the hidden side takes only the first word of the new line.
+    expected: { paragraphs: ["Use 1250 bolts ", "Open the B and wait 48"], sides: ["B", "A"] },
+    // A second conflict has the side "Use Open the A and wait".
+    hasKnownFault: true,
   },
   "both correct typing errors at the end of one text": {
     texts: ["Go."],
@@ -280,11 +279,17 @@ const SCENARIOS: Record<string, Scenario> = {
       "B:ait 30 min.",
     ],
     words: "Go. Set 125 bar. Wait 30 min.",
-    expected: { paragraphs: ["Go. Wait 30 min. Set 125 bar."], sides: [] },
+    expected: { paragraphs: ["Go. Set 125 bar. Wait 30 min."], sides: [] },
+    swappedExpected: { paragraphs: ["Go. Wait 30 min. Set 125 bar."], sides: [] },
   },
 };
 
-async function runStep(ann: Typist, bo: Typist, step: string): Promise<void> {
+async function runStep(
+  schedule: BurstSchedule,
+  ann: Typist,
+  bo: Typist,
+  step: string,
+): Promise<void> {
   if (step === "pause") return ann.waitUntilSynchronized();
   const [typist, input] = [step.startsWith("A") ? ann : bo, step.slice(2)];
   const parts = input.split("|");
@@ -292,18 +297,22 @@ async function runStep(ann: Typist, bo: Typist, step: string): Promise<void> {
     const markOffset = (count: number) =>
       `${parts.slice(0, count).join("")}|${parts.slice(count).join("")}`;
     await typist.selectText(markOffset(1), markOffset(parts.length - 1));
+    await schedule.waitForDelivery(typist);
   } else if (input.startsWith("<")) {
     await typist.page.keyboard.press(input.slice(1, -1));
-    await waitUntilSaved(typist.page);
+    await schedule.waitForDelivery(typist);
   } else {
-    await typist.typeKeys(input);
+    for (const key of input) {
+      await typist.typeKeys(key);
+      if (/\s/.test(key)) await schedule.waitForDelivery(typist);
+    }
   }
 }
 
 const splitWords = (text: string) => text.split(/\s+/).filter(Boolean);
 
 for (const [name, scenario] of Object.entries(SCENARIOS)) {
-  const { texts, steps, words, oldWords = "", expected } = scenario;
+  const { texts, steps, words, oldWords = "", hasKnownFault = false } = scenario;
   for (const isSwapped of [false, true]) {
     test(`words stay whole if ${name}${isSwapped ? ", with swapped site ids" : ""}`, async ({
       openRemoteTypists,
@@ -311,7 +320,9 @@ for (const [name, scenario] of Object.entries(SCENARIOS)) {
       const [first, second] = await openRemoteTypists(...texts);
       const [ann, bo] = isSwapped ? [second, first] : [first, second];
 
-      for (const step of steps) await runStep(ann, bo, step);
+      const schedule = await BurstSchedule.create(ann, bo);
+
+      for (const step of steps) await runStep(schedule, ann, bo, step);
 
       const text = await ann.readSectionText();
       const sides = await ann.listSides();
@@ -320,9 +331,9 @@ for (const [name, scenario] of Object.entries(SCENARIOS)) {
       const current = all.filter((word) => !splitWords(oldWords).includes(word));
       expect(new Set(current)).toEqual(new Set(splitWords(words)));
       expect(shown).toEqual([...new Set(shown)]);
-      if (!expected) return;
-      const comparedText = expected.ignoresLeadingSpace ? text.replace(/^ /gm, "") : text;
-      expect(comparedText.split("\n")).toEqual(expected.paragraphs);
+      const expected = (isSwapped && scenario.swappedExpected) || scenario.expected;
+      expect(text.split("\n")).toEqual(expected.paragraphs);
+      test.fail(hasKnownFault);
       expect(sides).toEqual(expected.sides);
     });
   }
@@ -381,7 +392,6 @@ test("the undo of typing that revived a paragraph keeps a colleague's word in it
   await ann.endBursts();
   await waitForConvergence(ann.peer, bo.peer);
 
-  test.fail();
   await ann.expectExport("para:Use", "para:M8 ");
 });
 
@@ -400,6 +410,5 @@ test("a word that is extended before a conflict leaves no part in a hidden side"
 
   const sides = await ann.listSides();
   expect(sides).toHaveLength(2);
-  test.fail();
   expect(splitWords(sides.join(" "))).not.toContain("M");
 });

@@ -143,7 +143,10 @@ public final class Peer implements AutoCloseable {
       if (endpoint != null) {
         deleteEndpointFile();
       }
-      CompletableFuture.completedFuture(null).thenComposeAsync(_ -> stopParts(), threads).join();
+      CompletableFuture.completedFuture(null)
+          .thenComposeAsync(_ -> awaitLastWords(), threads)
+          .thenComposeAsync(_ -> stopParts(), threads)
+          .join();
     } catch (CompletionException e) {
       if (failure == null) {
         failure = e.getCause();
@@ -366,6 +369,13 @@ public final class Peer implements AutoCloseable {
           }
         },
         MAINTENANCE_INTERVAL_MILLIS);
+  }
+
+  private CompletableFuture<Void> awaitLastWords() {
+    PeerNetwork links = network;
+    return links == null
+        ? CompletableFuture.completedFuture(null)
+        : links.getTypingBursts().awaitLastWords();
   }
 
   private CompletableFuture<Void> stopParts() {

@@ -3,9 +3,13 @@ package keel.peer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -127,6 +131,7 @@ class TypingBurstApiTest {
     assertThat(getText(ann, node)).isEqualTo("Torque to 12");
     assertThat(getText(ann, otherNode)).isEqualTo("Open it.");
     assertThat(countUnsentEdits(ben)).isEqualTo(2);
+    waitDuringBurst(() -> ann.getStatus().required("pendingEditCount").asInt() == 2);
 
     endBurst("a");
 
@@ -151,15 +156,72 @@ class TypingBurstApiTest {
   }
 
   @Test
+  void releaseAndItsCheckWaitForTheEndOfAWord() throws Exception {
+    typeText("a", node, "12", false);
+    try (ExecutorService clients = Executors.newCachedThreadPool()) {
+      Future<PeerFixture.Reply> check = clients.submit(() -> ann.sendGet("/check"));
+      Future<PeerFixture.Reply> release =
+          clients.submit(() -> ann.sendPost("/releases", "{'name':'A'}"));
+      exchangeOtherEdit();
+      assertThat(check).isNotDone();
+
+      typeText("a", node, "50 ", true);
+
+      check.get().getJson();
+      release.get().getJson();
+    }
+    assertThat(ann.sendGet("/export?release=A").body()).contains("Torque to 1250 ");
+  }
+
+  @Test
+  void stopDoesNotSendAWordThatIsStillUnfinished() throws Exception {
+    typeText("a", node, "12", false);
+    try (ExecutorService operator = Executors.newCachedThreadPool()) {
+      Future<?> stop = operator.submit(ann::close);
+
+      try {
+        waitDuringBurst(stop::isDone);
+      } catch (IOException _) {
+        stop.get(); // The stop has closed the connection of a renewal.
+      }
+    }
+
+    PeerFixture.waitUntil(
+        "the end of the link", () -> ben.getStatus().required("connectedPeerCount").asInt() == 0);
+    assertThat(getText(ben, node)).isEqualTo("Torque to ");
+  }
+
+  @Test
+  void stopSendsTheLastWordOfAUserWhoHasPaused() throws Exception {
+    typeText("a", node, "12", false);
+
+    ann.close();
+
+    PeerFixture.waitUntil("the word", () -> getText(ben, node).equals("Torque to 12"));
+  }
+
+  @Test
   void joinerThatGetsAWithheldEditCanContinueIt() throws Exception {
     typeText("a", otherNode, " 12", false);
-    try (PeerFixture cora = PeerFixture.startPeer(directory.resolve("cora"), ann.getInvitation())) {
+    try (PeerFixture cora = joinDuringBurst()) {
       int length = getText(cora, otherNode).length();
       cora.applyEdit("{'op':'text','node':'%s','offset':%d,'insert':'!'}", otherNode, length);
 
       waitDuringBurst(() -> getText(ben, otherNode).endsWith("!"));
 
       assertThat(getText(ben, otherNode)).isEqualTo(getText(cora, otherNode));
+    }
+  }
+
+  @Test
+  void joinerGetsNoWordBeforeItIsFinished() throws Exception {
+    ben.setOnline(false);
+    typeText("a", node, "12", false);
+
+    try (PeerFixture cora = PeerFixture.startPeer(directory.resolve("cora"), ann.getInvitation())) {
+      assertThat(getText(cora, node)).isEqualTo("Torque to 12");
+      // The burst has expired, or it would still hold its text.
+      assertThat(renewBurst("b", node).get("isGranted").asBoolean()).isTrue();
     }
   }
 
@@ -175,6 +237,17 @@ class TypingBurstApiTest {
 
     assertThat(renewBurst("d", node).get("isGranted").asBoolean()).isFalse();
     assertThat(renewBurst("c").get("isGranted").asBoolean()).isTrue();
+  }
+
+  /** The word outlasts the time for which a join waits. */
+  private PeerFixture joinDuringBurst() throws Exception {
+    String invitation = ann.getInvitation();
+    try (ExecutorService joiner = Executors.newCachedThreadPool()) {
+      Future<PeerFixture> peer =
+          joiner.submit(() -> PeerFixture.startPeer(directory.resolve("cora"), invitation));
+      waitDuringBurst(peer::isDone);
+      return peer.get();
+    }
   }
 
   /** Waits until Ann has merged and confirmed an edit of Ben's, which takes a round trip. */

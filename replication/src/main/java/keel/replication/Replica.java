@@ -110,6 +110,11 @@ public interface Replica {
    */
   void mergeEdits(List<Edit> edits);
 
+  /** Counts the edits that {@link #mergeEdits} has accepted, and that the document still lacks. */
+  default int countDeferredEdits() {
+    return 0;
+  }
+
   /** Completes once the document has the edits that {@link #mergeEdits} has accepted so far. */
   default CompletableFuture<Void> awaitDeferredEdits() {
     return CompletableFuture.completedFuture(null);

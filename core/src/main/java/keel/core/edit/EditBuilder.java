@@ -431,7 +431,9 @@ public final class EditBuilder {
       keeps.findDeletedEmptyBlock(node).ifPresent(moves::restoreNode);
     }
     boolean isFirstText =
-        splice.offset() == 0 && !splice.insert().isEmpty() && keeps.prepareChange(node, true);
+        (splice.offset() == 0 || keeps.isRevivedByOther(node))
+            && !splice.insert().isEmpty()
+            && keeps.prepareChange(node, true);
     new UnseenMarks(edit, revisions, marks).hideChanges(node, splice);
     marks.divideMarksAtBreak(node, splice);
     if (cursor == null) {

@@ -159,6 +159,52 @@ class LiveTypingTest {
     assertThat(peers.getFirst().renderTree()).isEqualTo(deletedTree);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "t, 0, false",
+    "s, 0, false",
+    "t, 6, false",
+    "s, 6, false",
+    "t, 6, true",
+    "s, 0, true"
+  })
+  void undoOfARevivalKeepsTheParagraphForAConcurrentWord(
+      String deletedNode, int offset, boolean isWordUndone) {
+    List<Peer> peers = Scenario.createPeers("R(a'One' s(t'') b'Two')", 2);
+    List.of("s", "t").forEach(node -> peers.getLast().relabelNode(node, ""));
+    peers.getLast().deleteNode(deletedNode);
+    Peer.synchronize(peers);
+    String deletedTree = peers.getFirst().renderTree();
+    Id revival = peers.getFirst().spliceText("t", 0, 0, "bolts ");
+    Peer.synchronize(peers);
+
+    peers.getFirst().undoEdit(revival);
+    Id word = peers.getLast().spliceText("t", offset, 0, "Wait ");
+    if (isWordUndone) {
+      peers.getLast().undoEdit(word);
+    }
+    Peer.synchronize(peers);
+
+    assertThat(peers.getFirst().renderTree())
+        .isEqualTo(isWordUndone ? deletedTree : "R(a'One' s(t'Wait ') b'Two')");
+    assertThat(peers.getFirst().describeConflicts()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"M, 8", "1, 2", "Us, e"})
+  void wordThatIsExtendedBeforeItsSpaceLeavesNoPartInASide(String prefix, String suffix) {
+    List<Peer> peers = Scenario.createPeers("R(t'')", 2);
+    peers.getFirst().spliceText("t", 0, 0, "B10N");
+    peers.getLast().spliceText("t", 0, 0, "A11M");
+    Peer.synchronize(peers);
+    var conflicts = peers.getFirst().describeConflicts();
+
+    peers.getFirst().spliceText("t", 0, 0, prefix + " ");
+    peers.getFirst().spliceText("t", prefix.length(), 0, suffix);
+
+    assertThat(peers.getFirst().describeConflicts()).isNotEmpty().isEqualTo(conflicts);
+  }
+
   /** The site order decides whether the split ends the conflict, or the removal does. */
   @ParameterizedTest
   @CsvSource({"0, true", "1, true", "0, false", "1, false"})

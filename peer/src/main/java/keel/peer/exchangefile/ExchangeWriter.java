@@ -83,7 +83,9 @@ public final class ExchangeWriter {
     try (OutputStream output = store.createEnvelope(fileId)) {
       peer.awaitTask(() -> peer.blobs().updateReferences(true));
       List<String> hashes = peer.awaitTask(peer.blobs()::listHashes);
-      DeviceReport own = peer.callTask(() -> createReport(hashes));
+      DeviceReport own =
+          peer.awaitTask(
+              () -> peer.bursts().awaitFinishedWords().thenApply(_ -> createReport(hashes)));
       peer.awaitTask(peer.replica()::flush);
       EditRange range = EditRanges.subtract(own.version(), known.version());
       Envelope.Writer envelope = startEnvelope(output, own, range);

@@ -5,6 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import keel.peer.access.AccessControl;
 import keel.peer.blob.BlobService;
+import keel.peer.sync.TypingBursts;
 import keel.replication.engine.Replicator;
 import keel.storage.Replica;
 
@@ -15,6 +16,7 @@ import keel.storage.Replica;
 public record LocalPeer(
     Replica replica,
     Replicator replicator,
+    TypingBursts bursts,
     AccessControl access,
     BlobService blobs,
     Executor eventLoop) {

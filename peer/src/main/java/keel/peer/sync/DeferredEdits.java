@@ -58,6 +58,10 @@ final class DeferredEdits {
     return groups.isEmpty();
   }
 
+  int countEdits() {
+    return groups.stream().mapToInt(group -> group.edits.size()).sum();
+  }
+
   void setHeldIds(Set<Id> heldIds) {
     this.heldIds = heldIds;
   }

@@ -1,11 +1,14 @@
 package keel.peer.sync;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import keel.core.ArchiveUnavailableException;
@@ -81,6 +84,7 @@ public final class TypingBursts {
   /** A request that arrives after the end of its burst must not start it again. */
   private final SequencedMap<String, End> endsById = new LinkedHashMap<>();
 
+  private final List<CompletableFuture<Void>> wordWaiters = new ArrayList<>();
   private boolean isCheckScheduled;
   private boolean isWithholding;
   private long withholdingStartNanos;
@@ -166,8 +170,31 @@ public final class TypingBursts {
     releaseEdits();
   }
 
-  void endAllBursts() {
-    bursts.clear();
+  /**
+   * Completes at the next moment at which the document has no unfinished word. Its dependents run
+   * before the next key, so they can capture a state for others.
+   */
+  public CompletableFuture<Void> awaitFinishedWords() {
+    CompletableFuture<Void> finished = new CompletableFuture<>();
+    wordWaiters.add(finished);
+    publishFinishedWords();
+    return finished;
+  }
+
+  /** As {@link #awaitFinishedWords}, but waits only as long as a pause takes to finish a word. */
+  public CompletableFuture<Void> awaitLastWords() {
+    CompletableFuture<Void> finished = awaitFinishedWords();
+    if (!finished.isDone()) {
+      scheduler.schedule(
+          () -> finished.complete(null),
+          TimeUnit.NANOSECONDS.toMillis(LEASE_NANOS) + 2 * CHECK_INTERVAL_MILLIS);
+    }
+    return finished;
+  }
+
+  /** Merges the deferred edits. An unfinished word stays unsent until the next start. */
+  void close() {
+    bursts.values().forEach(burst -> burst.ids.clear());
     releaseEdits();
   }
 
@@ -237,11 +264,16 @@ public final class TypingBursts {
 
   /** All editors share one site, whose edits are published in order. */
   private void publishFinishedWords() {
-    if (isWithholding
-        && (getWithholdingMillis() > MAX_DELAY_MILLIS
-            || bursts.values().stream().noneMatch(burst -> burst.hasUnfinishedWord))) {
+    if (getWithholdingMillis() <= MAX_DELAY_MILLIS
+        && bursts.values().stream().anyMatch(burst -> burst.hasUnfinishedWord)) {
+      return;
+    }
+    if (isWithholding) {
       isWithholding = false;
       publisher.run();
+    }
+    while (!wordWaiters.isEmpty()) {
+      wordWaiters.removeFirst().complete(null);
     }
   }
 

@@ -251,14 +251,25 @@ final class SideRanges {
             .containsAll(Words.split(old.subSequence(start, end)))
         && !(to - from <= 1
             && to <= Words.findEnd(old, from) // Erasing a space fuses two finished words.
-            && isBeingTyped(old, Math.max(0, start - 1), end));
+            && isBeingTyped(old, Math.max(0, start - 1), end))
+        && !continuesWordBeforeOwnSpace(old);
   }
 
   /** Returns false for a digit that continues a word, which would be unfinished in the sides. */
   private boolean startsNumber(Revision old, String inserted) {
     return Words.hasDigit(inserted)
         && !isBeingTyped(old, Words.findStart(old, from), from)
+        && !continuesWordBeforeOwnSpace(old)
         && !followsOwnErasure(old);
+  }
+
+  /** Returns whether the splice extends a word that this site has just typed with its space. */
+  private boolean continuesWordBeforeOwnSpace(Revision old) {
+    return from == to
+        && to < old.length()
+        && Words.findStart(old, from) < from
+        && Words.isSeparator(old.charAt(to))
+        && isBeingTyped(old, to, to + 1);
   }
 
   /** Returns whether this site has formed the word at {@code from} by erasing characters there. */

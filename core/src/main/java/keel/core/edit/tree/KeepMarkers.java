@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import keel.core.Blob;
 import keel.core.NodeState;
 import keel.core.conflict.SeparatedInserts;
@@ -20,6 +21,7 @@ import keel.core.state.PackedIds;
 import keel.core.tree.ChildLists;
 import keel.core.tree.Joins;
 import keel.core.tree.Placements;
+import keel.core.tree.Restorations;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the {@link Entry.KeepMarker keep markers}, which override concurrent weak deletions. */
@@ -77,23 +79,46 @@ public record KeepMarkers(EditContext edit) {
   }
 
   /**
-   * Returns whether {@code node} is empty, and if so adds the inverse of {@link #setKept}. That
-   * must precede the inverse of the typing, so that the node is empty again when it is applied.
+   * Returns whether {@code node} is empty, or its only marker is that of {@link #isRevivedByOther
+   * another site's revival}, and if so adds the inverse of {@link #setKept}. That must precede the
+   * inverse of the typing, so that the node is empty again when it is applied.
    */
   public boolean prepareChange(Node node, boolean isKept) {
-    boolean isEmpty = NodeText.of(edit.nodes, node).getCharacters().isEmpty();
+    boolean changesMarker =
+        NodeText.of(edit.nodes, node).getCharacters().isEmpty()
+            || (isRevivedByOther(node)
+                && (!isKept || listTextMarkers(node).noneMatch(each -> edit.isOwnSite(each.id()))));
     // A marker that replaces a pruned one stays, as later undos can bring back that one's text.
-    boolean prunesMarker =
-        isKept
-            && node.<Entry.KeepMarker>getList(EntryKind.KEEP).stream()
-                    .filter(marker -> marker.owner() == node.id)
-                    .count()
-                >= MAX_COUNT;
-    if (isEmpty && !prunesMarker) {
+    boolean prunesMarker = isKept && listTextMarkers(node).count() >= MAX_COUNT;
+    if (changesMarker && !prunesMarker) {
       edit.inverses.add(
           new Inverse.RevertEntry(node.id, new Entry.KeepMarker(node.id, node.id), isKept));
     }
-    return isEmpty;
+    return changesMarker;
+  }
+
+  /**
+   * Returns whether another site has restored {@code node} and typed its first text. The undo of
+   * that would delete it as empty, so this site's text needs a marker of its own.
+   */
+  public boolean isRevivedByOther(Node node) {
+    return node.hasKind(EntryKind.KEEP)
+        && listTextMarkers(node)
+            .filter(marker -> !edit.isOwnSite(marker.id()))
+            .anyMatch(
+                marker ->
+                    listWithWrappers(node).stream()
+                        .flatMap(block -> Restorations.listRecords(block).stream())
+                        .anyMatch(
+                            record ->
+                                PackedIds.getSiteIndex(record.id())
+                                        == PackedIds.getSiteIndex(marker.id())
+                                    && record.id() < marker.id()));
+  }
+
+  private static Stream<Entry.KeepMarker> listTextMarkers(Node node) {
+    return node.<Entry.KeepMarker>getList(EntryKind.KEEP).stream()
+        .filter(marker -> marker.owner() == node.id);
   }
 
   /**

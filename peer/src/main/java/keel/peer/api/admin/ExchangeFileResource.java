@@ -211,6 +211,7 @@ public final class ExchangeFileResource {
     return new LocalPeer(
         context.replica(),
         context.network().getReplicator(),
+        context.network().getTypingBursts(),
         context.network().getAccessControl(),
         context.blobs(),
         exchange.getEventLoop());

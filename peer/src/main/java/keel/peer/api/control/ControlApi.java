@@ -7,6 +7,7 @@ import java.util.function.UnaryOperator;
 import keel.peer.api.context.ApiContext;
 import keel.peer.api.context.CheckedStates;
 import keel.peer.api.context.EditRouter;
+import keel.peer.api.context.WordBarrier;
 import keel.peer.api.edit.KeyedEdits;
 import keel.peer.api.presentation.PresentationQueries;
 import keel.peer.api.recovery.MemoryAreaRetry;
@@ -69,7 +70,7 @@ public final class ControlApi {
         withRetry.apply(decisions::recordDecision),
         KeyedEdits::repeatReply);
     CheckResource checks = new CheckResource(context, queries, checkedStates);
-    router.addRoute(GET, "/check", withRetry.apply(checks::sendCheck));
+    router.addRoute(GET, "/check", withRetry.apply(new WordBarrier(context, checks::sendCheck)));
     router.addRoute(GET, "/audit", withRetry.apply(checks::sendAudit));
     router.addRoute(GET, "/nodes/{id}/referrers", checks::listReferrers);
   }

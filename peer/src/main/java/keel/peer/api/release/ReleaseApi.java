@@ -5,6 +5,7 @@ import static io.netty.handler.codec.http.HttpMethod.GET;
 import keel.peer.api.context.ApiContext;
 import keel.peer.api.context.CheckedStates;
 import keel.peer.api.context.EditRouter;
+import keel.peer.api.context.WordBarrier;
 import keel.peer.api.edit.KeyedEdits;
 import keel.peer.api.presentation.PresentationQueries;
 import keel.peer.api.recovery.MemoryAreaRetry;
@@ -29,7 +30,7 @@ public final class ReleaseApi {
     editRouter.addRoute(
         "/releases",
         Role.PUBLISHER,
-        new MemoryAreaRetry(context.replica(), releases::issueRelease),
+        new MemoryAreaRetry(context.replica(), new WordBarrier(context, releases::issueRelease)),
         releases::repeatReply);
     editRouter.addRoute(
         "/release-withdrawals", Role.PUBLISHER, releases::withdrawRelease, KeyedEdits::repeatReply);
