@@ -26,6 +26,18 @@ final class BitStream {
     this.column = column;
   }
 
+  /** Returns a stream that reads {@code bytes} from a result of {@link #getBitPosition}. */
+  static BitStream openAt(byte[] bytes, int bitPosition) {
+    BitStream stream = new BitStream(new Column(bytes));
+    stream.column.position = bitPosition / Byte.SIZE;
+    stream.bitCount = bitPosition % Byte.SIZE;
+    return stream;
+  }
+
+  int getBitPosition() {
+    return column.position * Byte.SIZE + bitCount;
+  }
+
   /** Returns the index of the highest bit of {@code value}, which must not be 0. */
   static int findHighestBit(long value) {
     // The first compiler tier has an instruction for this, and none for counting zeros.

@@ -1,12 +1,12 @@
 package keel.core.codec;
 
+import static keel.core.codec.StepDecoder.createError;
+
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import keel.core.Edit;
 import keel.core.MalformedDataException;
-import keel.core.codec.CompositionModel.Field;
 import keel.core.composition.CharacterRange;
 import keel.core.composition.CounterRange;
 import keel.core.composition.NodeDelta;
@@ -19,27 +19,15 @@ import keel.core.state.VersionVector;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the blocks that {@link CompositionEncoder} wrote, and checks what {@link EditDecoder}
- * checks of an edit. Bad input throws {@link MalformedDataException}. Used by one thread at a time.
+ * Reads the blocks of a composition of any format, and checks what {@link EditDecoder} checks of an
+ * edit. Bad input throws {@link MalformedDataException}. Used by one thread at a time.
  */
-public final class CompositionDecoder extends EntryDecoder implements BlockDecoder {
-  /** Far above the segments of a key and the sites of a context, and it bounds an allocation. */
-  private static final int MAX_ELEMENT_COUNT = 1 << 22;
-
+public final class CompositionDecoder implements BlockDecoder {
   private final SiteTable sites;
   private final @Nullable VersionVector version;
-  private final List<String> symbols;
-  private final RangeDecoder input;
-  private final CompositionText text;
-  private final CompositionModel model = new CompositionModel();
-
-  /** By site code. */
-  private final List<CounterRange> ranges = new ArrayList<>();
-
+  private final StepDecoder input;
   private final Int2ObjectOpenHashMap<CounterRange> rangesBySite = new Int2ObjectOpenHashMap<>();
   private int remainingBlockCount;
-  private long previousNumber;
-  private boolean isNodeCreated;
 
   /**
    * Creates a decoder whose ids are packed with {@code sites}, which must have every site of {@code
@@ -49,14 +37,17 @@ public final class CompositionDecoder extends EntryDecoder implements BlockDecod
       EncodedComposition composition, SiteTable sites, @Nullable VersionVector version) {
     this.sites = sites;
     this.version = version;
-    symbols = composition.getSymbols();
-    input = composition.openSteps();
-    text = composition.openText();
     remainingBlockCount = composition.getBlockCount();
+    List<CounterRange> ranges = new ArrayList<>();
     for (EncodedComposition.Site site : composition.getSites()) {
       CounterRange range = new CounterRange(sites.findIndex(site.id()), site.from(), site.to());
       ranges.add(range);
       rangesBySite.put(range.siteIndex(), range);
+    }
+    try {
+      input = composition.openSteps(ranges);
+    } catch (IndexOutOfBoundsException e) {
+      throw createColumnError(e);
     }
     checkEnd();
   }
@@ -68,59 +59,46 @@ public final class CompositionDecoder extends EntryDecoder implements BlockDecod
 
   @Override
   public void readBlock(Consumer<NodeDelta> consumer) {
-    for (int step = readStep(); step != CompositionModel.END_BLOCK; ) {
-      NodeDelta delta = readNode(step);
-      do {
-        step = readStep();
-      } while (addStep(delta, step));
-      delta.normalize();
-      consumer.accept(delta);
+    List<NodeDelta> deltas = new ArrayList<>();
+    try {
+      for (int step = input.readStep(); step != CompositionModel.END_BLOCK; ) {
+        NodeDelta delta = readNode(step);
+        do {
+          step = input.readStep();
+        } while (addStep(delta, step));
+        delta.normalize();
+        deltas.add(delta);
+      }
+    } catch (IndexOutOfBoundsException e) {
+      throw createColumnError(e);
     }
     remainingBlockCount--;
     checkEnd();
+    deltas.forEach(consumer);
   }
 
   private void checkEnd() {
-    if (remainingBlockCount == 0 && (input.countRemainingBytes() > 0 || text.hasRemaining())) {
-      throw createError("has data after its last block");
+    if (remainingBlockCount == 0) {
+      input.checkEnd();
     }
-  }
-
-  private int readStep() {
-    int step =
-        checkNumber(readField(Field.STEP, isNodeCreated ? 1 : 0), CompositionModel.STEP_COUNT - 1);
-    model.startStep(step);
-    previousNumber = 0;
-    return step;
   }
 
   private NodeDelta readNode(int step) {
-    long[] bases = model.recentIds.ids;
-    isNodeCreated = step == CompositionModel.CREATE_NODE;
     if (step == CompositionModel.SELECT_NODE) {
-      int distance = readInt(Edit.MAX_COUNTER);
-      long node =
-          checkSeenId(
-              checkId(distance == 0 ? readId() : bases[RecentIds.EXISTING_NODE] + distance, 1));
-      bases[RecentIds.EXISTING_NODE] = node;
-      bases[RecentIds.NODE] = node;
-      return new NodeDelta(node);
+      return new NodeDelta(checkSeenId(input.readExistingNode()));
     }
-    if (!isNodeCreated) {
+    if (step != CompositionModel.CREATE_NODE) {
       throw createError("has a step of type " + step + " without a node");
     }
-    long node = readId();
-    checkNewId(node);
-    bases[RecentIds.NODE] = node;
-    String type = readSymbol();
-    NodeDelta delta = new NodeDelta(node);
-    delta.creation =
-        new NodeDelta.Creation(
-            Entry.Placement.createInitial(node, readSeenId(), readKey()),
-            type,
-            readFamily(node),
-            readFamily(node),
-            readContent());
+    NodeDelta.Creation creation = input.readCreation();
+    NodeDelta delta = new NodeDelta(creation.initial().id());
+    checkNewId(delta.node);
+    checkSeenId(creation.initial().family());
+    if (creation.childFamily() != delta.node || creation.textFamily() != delta.node) {
+      checkSeenId(creation.childFamily());
+      checkSeenId(creation.textFamily());
+    }
+    delta.creation = creation;
     return delta;
   }
 
@@ -134,14 +112,13 @@ public final class CompositionDecoder extends EntryDecoder implements BlockDecod
       }
       case CompositionModel.INSERT_TEXT -> delta.insertedText.add(readInsertion(delta));
       case CompositionModel.REMOVE_TEXT -> {
-        int[] segment = new int[OrderKeys.SEGMENT_LENGTH];
-        readSegment(segment, 0);
-        delta.removedText.add(
-            CharacterRange.ofIds(segment[1], segment[2], readInt(Edit.MAX_COUNTER), readSeenId()));
+        CharacterRange range = input.readRemovedText();
+        checkSeenId(range.copy());
+        delta.removedText.add(range);
       }
-      case CompositionModel.REMOVE_ENTRY -> delta.removedEntries.add(readSeenId());
+      case CompositionModel.REMOVE_ENTRY -> delta.removedEntries.add(checkSeenId(input.readId()));
       default -> {
-        Entry entry = readEntry(CompositionModel.toEntryTag(step));
+        Entry entry = input.readEntry(CompositionModel.toEntryTag(step));
         long id = entry.id();
         checkNewId(id);
         if (id == delta.node) {
@@ -153,13 +130,8 @@ public final class CompositionDecoder extends EntryDecoder implements BlockDecod
     return true;
   }
 
-  private long readFamily(long node) {
-    long family = readSeenId();
-    return family == PackedIds.NONE ? node : family;
-  }
-
   private CharacterRange readInsertion(NodeDelta delta) {
-    CharacterRange range = CharacterRange.ofText(readKey(), readContent(), readId());
+    CharacterRange range = input.readInsertedText();
     CounterRange counters = rangesBySite.get(range.getAuthorIndex(delta.node));
     CharacterRange inRange =
         counters == null ? null : range.selectCounters(delta.node, counters.from(), counters.to());
@@ -182,12 +154,11 @@ public final class CompositionDecoder extends EntryDecoder implements BlockDecod
   private void checkNewId(long id) {
     CounterRange range = rangesBySite.get(PackedIds.getSiteIndex(id));
     if (range == null || !range.contains(PackedIds.getCounter(id))) {
-      throw createError("creates " + sites.unpack(id) + ", which is outside its range");
+      throw createError(
+          "creates "
+              + (id == PackedIds.NONE ? "no id" : sites.unpack(id))
+              + ", which is outside its range");
     }
-  }
-
-  private long readSeenId() {
-    return checkSeenId(readId());
   }
 
   private long checkSeenId(long id) {
@@ -197,141 +168,7 @@ public final class CompositionDecoder extends EntryDecoder implements BlockDecod
     return id;
   }
 
-  private static long checkId(long id, int minCounter) {
-    return packId(PackedIds.getSiteIndex(id), PackedIds.getCounter(id), minCounter);
-  }
-
-  private static int checkNumber(long value, int maximum) {
-    if (value < 0 || value > maximum) {
-      throw createError("has the number " + value + ", expected 0 to " + maximum);
-    }
-    return (int) value;
-  }
-
-  private long readField(Field field, long context) {
-    return input.readNumber(model.selectModel(field, context));
-  }
-
-  private long readNumber() {
-    previousNumber = readField(Field.NUMBER, previousNumber);
-    return previousNumber;
-  }
-
-  @Override
-  int readInt(int maximum) {
-    return checkNumber(readNumber(), maximum);
-  }
-
-  @Override
-  int readCount() {
-    long byteCount = input.countRemainingBytes() + (long) Integer.BYTES;
-    return readInt(
-        (int) Math.min(MAX_ELEMENT_COUNT, byteCount * NumberModel.MAX_DECISIONS_PER_BYTE));
-  }
-
-  @Override
-  long readSignedNumber() {
-    return decodeZigzag(readNumber());
-  }
-
-  @Override
-  long readLong() {
-    return input.readRawBits(Long.SIZE);
-  }
-
-  @Override
-  long readId(int minCounter) {
-    long id = readId(Field.ID_BASE, Field.ID_DISTANCE);
-    return id == PackedIds.NONE ? id : checkId(id, minCounter);
-  }
-
-  /** The counter of a key's segment may be outside the range of ids. */
-  private long readId(Field baseField, Field distanceField) {
-    int code =
-        checkNumber(
-            readField(baseField, previousNumber),
-            CompositionModel.FIRST_BASE + RecentIds.COUNT - 1);
-    if (code == CompositionModel.NO_ID) {
-      return PackedIds.NONE;
-    }
-    int base = code - CompositionModel.FIRST_BASE;
-    long id;
-    if (base >= 0) {
-      id = addDistance(model.recentIds.ids[base], decodeZigzag(readField(distanceField, base)));
-    } else if (code == CompositionModel.NEW_ID) {
-      CounterRange range = readRange(model.newSites);
-      id =
-          addDistance(
-              PackedIds.pack(range.siteIndex(), range.from()), input.readNumber(model.newCounters));
-    } else {
-      id =
-          addDistance(
-              PackedIds.pack(readRange(model.otherSites).siteIndex(), 0),
-              input.readNumber(model.otherCounters));
-    }
-    model.recentIds.addId(id, base);
-    return id;
-  }
-
-  private CounterRange readRange(NumberModel siteCodes) {
-    return ranges.get(checkNumber(input.readNumber(siteCodes), ranges.size() - 1));
-  }
-
-  private static long addDistance(long base, long distance) {
-    if (PackedIds.getSiteIndex(base + distance) != PackedIds.getSiteIndex(base)) {
-      throw createError(
-          "has an id at distance " + distance + " from counter " + PackedIds.getCounter(base));
-    }
-    return base + distance;
-  }
-
-  @Override
-  void readSegment(int[] key, int at) {
-    long tag = readField(Field.SEGMENT_TAG, previousNumber);
-    KeySegments.setSegment(
-        key,
-        at,
-        tag,
-        KeySegments.isInitial(tag)
-            ? decodeZigzag(readField(Field.SEGMENT_OFFSET, 0))
-            : readId(Field.SEGMENT_BASE, Field.SEGMENT_DISTANCE));
-  }
-
-  @Override
-  long readTimestamp(long id) {
-    long code = readField(Field.TIME, 0);
-    if (code == CompositionModel.ZERO_TIMESTAMP) {
-      return 0;
-    }
-    if (code != CompositionModel.SAME_TIMESTAMP) {
-      long millis =
-          model.timestamps.predictTimestamp(id) / 1000
-              + decodeZigzag(code - CompositionModel.FIRST_TIME_ERROR);
-      model.timestamps.addTimestamp(id, millis * 1000 + readField(Field.MICROSECONDS, 0));
-    }
-    return model.timestamps.getLatestTimestamp();
-  }
-
-  @Override
-  String readSymbol() {
-    previousNumber = readField(Field.SYMBOL, 0);
-    return symbols.get(checkNumber(previousNumber, symbols.size() - 1));
-  }
-
-  @Override
-  String readContent() {
-    int code =
-        checkNumber(
-            readField(Field.CONTENT, previousNumber),
-            CompositionModel.FIRST_CHARACTER + Character.MAX_VALUE);
-    return switch (code) {
-      case CompositionModel.LONG_STRING -> text.readString();
-      case CompositionModel.EMPTY_STRING -> "";
-      default -> String.valueOf((char) (code - CompositionModel.FIRST_CHARACTER));
-    };
-  }
-
-  private static MalformedDataException createError(String problem) {
-    return new MalformedDataException("composition " + problem);
+  private static MalformedDataException createColumnError(IndexOutOfBoundsException cause) {
+    return createError("has inconsistent columns: " + cause.getMessage());
   }
 }

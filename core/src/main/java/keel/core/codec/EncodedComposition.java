@@ -11,14 +11,16 @@ import keel.core.EditRange;
 import keel.core.FixedVersion;
 import keel.core.KeyedRequest;
 import keel.core.MalformedDataException;
+import keel.core.composition.CounterRange;
 import keel.core.state.SiteTable;
 import keel.core.state.VersionVector;
 
 /**
  * A composed operation in the form that peers exchange: the net steps of the edits in a range,
  * grouped by node. The nodes are divided into blocks in a {@link BlockOrder}; a whole state is one
- * block. The columns are the header, the range-coded steps, and those of the {@link
- * CompositionText}. Immutable.
+ * block. The columns are the header, the steps of the {@link StepEncoder}, and the strings of the
+ * {@link TextEncoder}. Formats 2 to 4 have the same header and more columns; see {@link
+ * FormatFourStepDecoder}. Immutable.
  *
  * <p>Layout of the header: the edit count; if that is 0, whether the state is provisional; the
  * highest timestamp; the counted sites; the counted symbols; the block count; and any {@link
@@ -41,9 +43,9 @@ public final class EncodedComposition {
     }
   }
 
-  private static final int STEP_COLUMN = 1;
-  private static final int FIRST_TEXT_COLUMN = 2;
-  private static final int COLUMN_COUNT = FIRST_TEXT_COLUMN + CompositionText.COLUMN_COUNT;
+  static final int STEP_COLUMN = 1;
+  static final int TEXT_COLUMN = 2;
+  private static final int COLUMN_COUNT = 3;
 
   private final List<byte[]> columns;
   private final int editCount;
@@ -61,7 +63,7 @@ public final class EncodedComposition {
    * @throws MalformedDataException if the header is invalid
    */
   public EncodedComposition(List<byte[]> columns) {
-    if (columns.size() != COLUMN_COUNT) {
+    if (columns.size() != COLUMN_COUNT && columns.size() != FormatFourStepDecoder.COLUMN_COUNT) {
       throw new MalformedDataException(
           "composition has " + columns.size() + " columns, expected " + COLUMN_COUNT);
     }
@@ -146,12 +148,11 @@ public final class EncodedComposition {
     }
   }
 
-  RangeDecoder openSteps() {
-    return new RangeDecoder(columns.get(STEP_COLUMN));
-  }
-
-  CompositionText openText() {
-    return CompositionText.decode(columns.subList(FIRST_TEXT_COLUMN, COLUMN_COUNT));
+  /** {@code ranges} has the range of each of the {@link #getSites}. */
+  StepDecoder openSteps(List<CounterRange> ranges) {
+    return columns.size() == COLUMN_COUNT
+        ? new PredictedStepDecoder(this, ranges)
+        : new FormatFourStepDecoder(this, ranges);
   }
 
   static void writeSite(ByteWriter header, Site site) {

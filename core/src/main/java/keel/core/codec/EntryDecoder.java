@@ -76,7 +76,7 @@ abstract class EntryDecoder {
     return PackedIds.pack(siteIndex, (int) counter);
   }
 
-  final int[] readKey() {
+  int[] readKey() {
     int code = readInt(Integer.MAX_VALUE - 2);
     previousKey = (code & 1) != 0 ? OrderKeys.getInitialKey(code >> 1) : readSegments(code);
     return previousKey;

@@ -114,7 +114,7 @@ abstract class EntryEncoder {
    * Writes an odd number for an initial key. Otherwise writes the count of shared segments, whether
    * the next segment differs from the previous key's only in its offset, and the other segments.
    */
-  final void writeKey(int[] key) {
+  void writeKey(int[] key) {
     int initialIndex = OrderKeys.getInitialIndex(key);
     if (initialIndex >= 0) {
       writeNumber(2L * initialIndex + 1);

@@ -15,9 +15,13 @@ final class KeySegments {
     if (key[at + 1] == SiteTable.INITIAL_SITE) {
       return tag | NodeEncoder.IS_INITIAL_SEGMENT;
     }
-    return tag
-        | (key[at + 2] < 0 ? NodeEncoder.HAS_NEGATIVE_OFFSET : 0)
-        | ((key[at + 2] & 1) != 0 ? NodeEncoder.HAS_ODD_OFFSET : 0);
+    return tag | getOffsetFlags(key[at + 2]);
+  }
+
+  /** Returns what {@link #getId} lacks of {@code offset}. */
+  static int getOffsetFlags(int offset) {
+    return (offset < 0 ? NodeEncoder.HAS_NEGATIVE_OFFSET : 0)
+        | ((offset & 1) != 0 ? NodeEncoder.HAS_ODD_OFFSET : 0);
   }
 
   static long getId(int[] key, int at) {

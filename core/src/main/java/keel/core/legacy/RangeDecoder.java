@@ -1,10 +1,21 @@
-package keel.core.codec;
+package keel.core.legacy;
 
 import keel.core.ByteReader;
 import keel.core.MalformedDataException;
 
-/** Reads what {@link RangeEncoder} wrote. Bad input throws {@link MalformedDataException}. */
+/**
+ * The adaptive arithmetic decoder of {@link FormatFourFields}. Bad input throws {@link
+ * MalformedDataException}.
+ */
 final class RangeDecoder {
+  private static final long FULL_RANGE = 1L << Integer.SIZE;
+
+  /** A narrower range is scaled up by one byte. */
+  private static final long MIN_RANGE = FULL_RANGE >>> Byte.SIZE;
+
+  /** The most bits of a uniform value that one division of the range codes. */
+  private static final int MAX_UNIFORM_BITS = 16;
+
   private final ByteReader input;
 
   /** The coded value minus the start of the range. */
@@ -14,7 +25,7 @@ final class RangeDecoder {
 
   RangeDecoder(byte[] bytes) {
     input = new ByteReader(bytes);
-    while (range < RangeEncoder.FULL_RANGE) {
+    while (range < FULL_RANGE) {
       shiftByte();
     }
   }
@@ -37,8 +48,8 @@ final class RangeDecoder {
 
   long readRawBits(int bitCount) {
     long value = 0;
-    for (int shift = 0; shift < bitCount; shift += RangeEncoder.MAX_UNIFORM_BITS) {
-      int stepCount = Math.min(RangeEncoder.MAX_UNIFORM_BITS, bitCount - shift);
+    for (int shift = 0; shift < bitCount; shift += MAX_UNIFORM_BITS) {
+      int stepCount = Math.min(MAX_UNIFORM_BITS, bitCount - shift);
       range >>>= stepCount;
       long digit = code / range;
       if (digit >>> stepCount != 0) {
@@ -88,7 +99,7 @@ final class RangeDecoder {
   }
 
   private void normalize() {
-    while (range < RangeEncoder.MIN_RANGE) {
+    while (range < MIN_RANGE) {
       shiftByte();
     }
   }

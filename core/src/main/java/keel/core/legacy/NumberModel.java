@@ -1,9 +1,9 @@
-package keel.core.codec;
+package keel.core.legacy;
 
 /**
- * The adaptive distribution of one field, for a {@link RangeEncoder} or {@link RangeDecoder}. A
- * number is a sequence of binary decisions: its bit length in unary, then a path through the tree
- * of that length. The tree has all bits of a byte, and only the leading bits of a larger number.
+ * The adaptive distribution of one field, for a {@link RangeDecoder}. A number is a sequence of
+ * binary decisions: its bit length in unary, then a path through the tree of that length. The tree
+ * has all bits of a byte, and only the leading bits of a larger number.
  */
 final class NumberModel {
   /** No probability is closer to 1 than 2^-10, so 8 bits hold fewer decisions than this. */
