@@ -108,10 +108,11 @@ public final class Streams {
 
   /**
    * Returns the sites whose edits may be waiting in the streams when a composition from {@code
-   * source} is forwarded, or none if this peer would forward it to nobody.
+   * source} is forwarded, or none if it would go to nobody or the list would be too costly.
    */
   public long[] listActiveSites(Connection source) {
-    if (context.neighbors.stream().noneMatch(other -> other != source && other.isInTree())) {
+    if (source.distance.isNarrow()
+        || context.neighbors.stream().noneMatch(other -> other != source && other.isInTree())) {
       return new long[0];
     }
     long now = context.getMillis();

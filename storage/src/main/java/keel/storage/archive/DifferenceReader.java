@@ -191,9 +191,8 @@ public final class DifferenceReader {
         if (!candidate.ranges.contains(edit)) {
           continue;
         }
-        byte[] ranges = candidate.summary.ranges();
-        if (unsent.countOverlap(ranges) < requested.countOverlap(ranges)) {
-          rest.remove(); // The receiver could not combine it with the step that it overlaps.
+        if (!isSendable(candidate.summary)) {
+          rest.remove();
         } else if (chosen == null
             || (long) EDIT_BYTES_PER_COMPOSED_BYTE * chosen.summary.byteCount()
                 > MAX_GROWTH * readBytes) {
@@ -209,6 +208,18 @@ public final class DifferenceReader {
       }
       candidates.remove(chosen);
     }
+  }
+
+  /**
+   * The receiver could not combine a composition with a step that it overlaps. If it holds a part
+   * of a large one, composing up to the next small one costs it fewer bytes and less idle time.
+   */
+  private boolean isSendable(KeptComposition.Summary summary) {
+    long unsentCount = unsent.countOverlap(summary.ranges());
+    return unsentCount == summary.counterCount()
+        || (unsentCount == requested.countOverlap(summary.ranges())
+            && (long) EDIT_BYTES_PER_COMPOSED_BYTE * summary.byteCount()
+                <= Math.max(policy.maxEditBytes() / 2, MAX_GROWTH * readBytes));
   }
 
   @SuppressWarnings("ReferenceEquality")

@@ -156,9 +156,6 @@ final class Checkpointer {
     if (!jobs.isIdle()) {
       return;
     }
-    if (replica.getForks().hasPendingMerge()) {
-      schedule.recordComposition(); // On a slow computer, one merge outlasts the delay.
-    }
     if (schedule.pollDue(replica.getDocument().getChangedNodeCount(), logBytes)) {
       var _ = enqueueJob(this::checkpointAndArchive).exceptionally(this::reportFailure);
     } else if (mayHaveUnarchivedLogs && !schedule.isBackingOff()) {

@@ -15,11 +15,6 @@ import org.jspecify.annotations.Nullable;
 final class ForkQueue {
   private final JobQueue jobs = new JobQueue();
   private long failedMergeCount;
-  private int pendingMergeCount;
-
-  boolean hasPendingMerge() {
-    return pendingMergeCount > 0;
-  }
 
   /** As {@link JobQueue#enqueue}, but a refusal by the document keeps its type. */
   <T> CompletableFuture<T> enqueue(Supplier<CompletableFuture<T>> job) {
@@ -41,20 +36,15 @@ final class ForkQueue {
   /** As {@link #enqueue}. If it fails, so do the merges that wait, since they may depend on it. */
   CompletableFuture<Void> enqueueMerge(Supplier<CompletableFuture<Void>> merge) {
     long expectedCount = failedMergeCount;
-    pendingMergeCount++;
-    CompletableFuture<Void> result =
-        enqueue(
-            () -> {
-              if (failedMergeCount != expectedCount) {
-                throw new ArchiveUnavailableException(
-                    "an earlier merge has failed; retry after it");
-              }
-              return CompletableFuture.completedFuture(merge)
-                  .thenCompose(Supplier::get)
-                  .whenComplete((_, failure) -> failedMergeCount += failure == null ? 0 : 1);
-            });
-    var _ = result.whenComplete((_, _) -> pendingMergeCount--);
-    return result;
+    return enqueue(
+        () -> {
+          if (failedMergeCount != expectedCount) {
+            throw new ArchiveUnavailableException("an earlier merge has failed; retry after it");
+          }
+          return CompletableFuture.completedFuture(merge)
+              .thenCompose(Supplier::get)
+              .whenComplete((_, failure) -> failedMergeCount += failure == null ? 0 : 1);
+        });
   }
 
   /** Calls {@code step} once no fork is open. The next job does not wait for its result. */
