@@ -18,7 +18,7 @@ import keel.core.Edit;
 import keel.core.FixedVersion;
 import keel.core.Id;
 import keel.core.NodeState;
-import keel.core.WorkScope;
+import keel.core.history.StoredSteps.ReplayedEdit;
 import keel.core.state.Entry;
 import keel.core.state.Node;
 import keel.core.tree.Candidates;
@@ -31,6 +31,12 @@ import org.jspecify.annotations.Nullable;
  * Used by one thread at a time.
  */
 public final class ChangeHistory {
+  /** A replay of the first {@code editCount} edits of a component. */
+  private record Prefix(int editCount, NodeReplay replay) {}
+
+  private static final int MIN_SUFFIX_LENGTH = 32;
+
+  private final IdentityHashMap<LongSet, Prefix> prefixesByComponent = new IdentityHashMap<>();
   private final ComparedState current;
   private final StoredSteps steps;
   private final EditReader edits;
@@ -134,14 +140,13 @@ public final class ChangeHistory {
       return List.of(createUnknownChange(node));
     }
     List<Edit> ownEdits =
-        steps.listSteps(component).stream()
-            .map(StoredSteps.Step::edit)
+        steps.listEdits(component).stream()
+            .map(ReplayedEdit::edit)
             .filter(
                 edit ->
                     edit.site() == first.site()
                         && edit.firstCounter() >= first.firstCounter()
                         && edit.lastCounter() <= last.lastCounter())
-            .distinct()
             .toList();
     // A stored conflict hides one author's text, which is no change by the edit that stores it.
     List<Change> changes = new ArrayList<>();
@@ -184,13 +189,12 @@ public final class ChangeHistory {
     Predicate<Edit> isEarlier =
         edit -> edit.timestamp() < last.timestamp() && !unseenEdits.contains(edit.getId());
     ComparedState before =
-        replayEdits(
+        replayFromPrefix(
             component,
-            _ -> {},
             isEarlier.and(
                 edit -> edit.site() != first.site() || edit.lastCounter() < first.firstCounter()));
     ComparedState after =
-        replayEdits(component, _ -> {}, isEarlier.or(edit -> edit.getId().equals(last.getId())));
+        replayFromPrefix(component, isEarlier.or(edit -> edit.getId().equals(last.getId())));
     Node present = Objects.requireNonNull(current.findNode(node));
     // Text that has been split off since was in an earlier member.
     Id owner = after.findNode(node) == null ? current.findSharedPredecessor(present, after) : node;
@@ -201,16 +205,45 @@ public final class ChangeHistory {
     return new Change(node, Change.Kind.UNKNOWN, null, "", "", null);
   }
 
+  /** As {@link #replayEdits} without a resolver. It repeats few of the edits that all share. */
+  private ComparedState replayFromPrefix(LongSet component, Predicate<Edit> isIncluded) {
+    List<ReplayedEdit> all = steps.listEdits(component);
+    int sharedCount = (int) all.stream().takeWhile(each -> isIncluded.test(each.edit())).count();
+    Prefix prefix = prefixesByComponent.get(component);
+    if (prefix == null || prefix.editCount > sharedCount) {
+      // A page goes back in time, so the distance from the end doubles.
+      int editCount = Math.max(0, sharedCount - Math.max(MIN_SUFFIX_LENGTH, all.size() - sharedCount));
+      prefix = new Prefix(editCount, new NodeReplay(current.nodes().sites, component, true));
+      BatchedReplay batch = new BatchedReplay(prefix.replay);
+      all.subList(0, editCount).forEach(each -> each.applyTo(batch));
+      batch.finishEdits();
+      prefixesByComponent.put(component, prefix);
+    }
+    NodeReplay replay = prefix.replay.copy();
+    BatchedReplay batch = new BatchedReplay(replay);
+    FixedVersion.Builder version = new FixedVersion.Builder();
+    for (int index = 0; index < all.size(); index++) {
+      Edit edit = all.get(index).edit();
+      if (index < sharedCount || isIncluded.test(edit)) {
+        if (index >= prefix.editCount) {
+          all.get(index).applyTo(batch);
+        }
+        version.accept(edit.site(), edit.lastCounter());
+      }
+    }
+    batch.finishEdits();
+    return new ComparedState(replay.getNodes(), version.build(), current.nodes());
+  }
+
   /** {@code isIncluded} is asked in causal order. */
   private ComparedState replayEdits(
       LongSet component, Consumer<Node> resolver, Predicate<Edit> isIncluded) {
     NodeReplay replay = new NodeReplay(current.nodes().sites, component, true);
     FixedVersion.Builder version = new FixedVersion.Builder();
-    for (StoredSteps.Step step : steps.listSteps(component)) {
-      WorkScope.checkCancellation();
-      if (isIncluded.test(step.edit())) {
-        step.action().accept(replay);
-        version.accept(step.edit().site(), step.edit().lastCounter());
+    for (ReplayedEdit each : steps.listEdits(component)) {
+      if (isIncluded.test(each.edit())) {
+        each.applyTo(replay);
+        version.accept(each.edit().site(), each.edit().lastCounter());
       }
     }
     replay.resolveNodes();

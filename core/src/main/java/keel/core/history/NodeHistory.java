@@ -15,6 +15,7 @@ import keel.core.Edit;
 import keel.core.Id;
 import keel.core.Mark;
 import keel.core.Version;
+import keel.core.WorkScope;
 import keel.core.codec.EditDecoder;
 import keel.core.conflict.TextConflict;
 import keel.core.conflict.TextConflicts;
@@ -38,6 +39,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Rebuilds the versions of one node by a {@link NodeReplay}. Used by one thread at a time. */
 public final class NodeHistory {
+  /** What a version costs for each join of its text; see {@link WorkScope#addMergeWork}. */
+  private static final int WORK_PER_JOIN = 300;
+
   private final NodeSource current;
   private final Node currentNode;
   private final Version version;
@@ -84,16 +88,20 @@ public final class NodeHistory {
   public void skipEdit(Edit edit) {
     if (version.contains(edit.getId())) {
       EditDecoder.inspect(edit, sites, replay);
-      if (replay.finishEdit()) {
-        // The first version is compared with none, and the second with a text that may be no
-        // version.
-        inexactVersionCount = 2;
-      }
+    }
+  }
+
+  /** Resolves the parts once for all skipped edits. */
+  private void finishSkippedEdits() {
+    if (replay.finishEdit()) {
+      // The first version is compared with none, and the second with a text that may be no version.
+      inexactVersionCount = 2;
     }
   }
 
   /** Returns whether {@link #skipEdit} has no effect on the results of the next edit. */
   public boolean isExact() {
+    finishSkippedEdits();
     return inexactVersionCount == 0;
   }
 
@@ -102,6 +110,7 @@ public final class NodeHistory {
    * not change the node, is newer than the state, or the node's creation has not been replayed.
    */
   public @Nullable NodeVersion applyEdit(Edit edit) {
+    finishSkippedEdits();
     otherVersions.clear();
     if (!version.contains(edit.getId())) {
       return null;
@@ -117,6 +126,7 @@ public final class NodeHistory {
     if (node == null || family == null) {
       return null;
     }
+    WorkScope.addMergeWork((long) WORK_PER_JOIN * family.getList(EntryKind.JOIN).size());
     NodeText shown = NodeText.of(replayed, node);
     String label =
         findWrittenValues(node, EntryKind.LABEL, edit).getOrDefault("", NodeViews.getLabel(node));

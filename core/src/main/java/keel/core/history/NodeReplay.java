@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -199,6 +200,23 @@ public final class NodeReplay implements StepSink {
       if (entry.kind().changesTree()) {
         unresolvedIds.add(nodeId);
       }
+    }
+  }
+
+  /** As {@link #insertEntry} for each of {@code added}, none of which changes the tree. */
+  void insertEntries(long nodeId, Collection<Entry> added) {
+    Node node = touchNode(nodeId);
+    if (node != null) {
+      List<Entry> entries = new ArrayList<>(Arrays.asList(node.getEntries()));
+      long addedMask = 0;
+      for (Entry entry : added) {
+        if (isReplayed(entry)) {
+          entries.add(entry);
+          addedMask |= entry.kind().getMask();
+        }
+      }
+      entries.sort(order);
+      node.extendEntries(entries.toArray(Entry[]::new), addedMask);
     }
   }
 

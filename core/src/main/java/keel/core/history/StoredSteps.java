@@ -8,18 +8,18 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import keel.core.Edit;
 import keel.core.Id;
+import keel.core.WorkScope;
 import keel.core.codec.EditDecoder;
 import keel.core.state.Entry;
 import keel.core.state.Node;
@@ -32,7 +32,15 @@ import org.jspecify.annotations.Nullable;
  * and joins have ever connected, including undone ones. Used by one thread at a time.
  */
 final class StoredSteps {
-  record Step(int sequence, Edit edit, Consumer<StepSink> action) {}
+  /** The steps of one edit on a component. */
+  record ReplayedEdit(Edit edit, List<Consumer<StepSink>> actions) {
+    void applyTo(StepSink sink) {
+      WorkScope.checkCancellation();
+      actions.forEach(action -> action.accept(sink));
+    }
+  }
+
+  private record Step(int sequence, Edit edit, Consumer<StepSink> action) {}
 
   final LongSet sourceIds = new LongOpenHashSet();
 
@@ -49,7 +57,7 @@ final class StoredSteps {
   private final Set<Id> sideOpeningEdits = new HashSet<>();
   private final Map<Id, LongSet> namedNodesByEdit = new HashMap<>();
   private final Map<Id, LongSet> createdNodesByEdit = new HashMap<>();
-  private final IdentityHashMap<LongSet, List<Step>> stepsByComponent = new IdentityHashMap<>();
+  private final IdentityHashMap<LongSet, List<ReplayedEdit>> editsByComponent = new IdentityHashMap<>();
   private int stepCount;
 
   StoredSteps(ComparedState current, Collection<Id> nodes, EditReader edits, boolean hasGaps) {
@@ -67,15 +75,27 @@ final class StoredSteps {
     return component != null && stepsByNode.keySet().containsAll(component) ? component : null;
   }
 
-  /** Returns the steps of {@code component} in causal order. */
-  List<Step> listSteps(LongSet component) {
-    return stepsByComponent.computeIfAbsent(component, this::sortSteps);
+  /** Returns the edits of {@code component} in causal order. */
+  List<ReplayedEdit> listEdits(LongSet component) {
+    return editsByComponent.computeIfAbsent(component, this::groupSteps);
   }
 
-  private List<Step> sortSteps(LongSet component) {
-    SortedMap<Integer, Step> steps = new TreeMap<>();
-    component.forEach(id -> stepsByNode.get(id).forEach(step -> steps.put(step.sequence, step)));
-    return List.copyOf(steps.values());
+  private List<ReplayedEdit> groupSteps(LongSet component) {
+    List<Step> steps = new ArrayList<>();
+    component.forEach(id -> steps.addAll(stepsByNode.get(id)));
+    steps.sort(Comparator.comparingInt(Step::sequence));
+    List<ReplayedEdit> edits = new ArrayList<>();
+    int previousSequence = -1;
+    for (Step step : steps) {
+      if (edits.isEmpty() || !edits.getLast().edit.getId().equals(step.edit.getId())) {
+        edits.add(new ReplayedEdit(step.edit, new ArrayList<>()));
+      }
+      if (step.sequence != previousSequence) {
+        edits.getLast().actions.add(step.action);
+      }
+      previousSequence = step.sequence;
+    }
+    return edits;
   }
 
   /**
@@ -85,9 +105,9 @@ final class StoredSteps {
   Set<Id> findEditsWithDependents(LongSet component, Predicate<Edit> isExcluded) {
     Set<Id> edits = new HashSet<>();
     LongSet createdNodes = new LongOpenHashSet();
-    for (Step step : listSteps(component)) {
-      Id id = step.edit().getId();
-      if (isExcluded.test(step.edit())
+    for (ReplayedEdit each : listEdits(component)) {
+      Id id = each.edit.getId();
+      if (isExcluded.test(each.edit)
           || namedNodesByEdit
               .getOrDefault(id, LongSet.of())
               .longStream()

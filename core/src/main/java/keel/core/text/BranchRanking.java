@@ -20,6 +20,8 @@ record BranchRanking(List<Cell> hunk, BranchCells versions, List<Branch> branche
   private record Rank(
       Branch branch, boolean hasGap, boolean isCut, long breakCount, ChangeKind change) {}
 
+  private static final int FIRST_CELL_COUNT = 16;
+
   /** Returns the branches with the shown one first. */
   List<Branch> sortBranches() {
     if (branches.size() == 1) {
@@ -60,11 +62,21 @@ record BranchRanking(List<Cell> hunk, BranchCells versions, List<Branch> branche
   private ChangeKind classifyChange(List<Cell> own, List<Cell> seenByFirst, Branch branch) {
     Branch other = branches.get(branches.getFirst().head() == branch.head() ? 1 : 0);
     List<String> words = listWords(own, cell -> cell.isIn(branch));
-    List<String> baseWords = listWords(seenByFirst, cell -> cell.isInBase(branch, other));
-    if (listNumbers(words, 1).isEmpty()) {
+    List<List<String>> numbers = listNumbers(words, 1);
+    if (numbers.isEmpty()) {
       return ChangeKind.OTHER;
     }
-    if (!listNumbers(words, 1).equals(listNumbers(baseWords, 1))) {
+    Predicate<Cell> isInBase = cell -> cell.isInBase(branch, other);
+    // Most branches of a long hunk differ from the base in one of its first numbers.
+    for (int count = FIRST_CELL_COUNT; count < seenByFirst.size() / 2; count *= 4) {
+      List<String> prefix = listWords(seenByFirst.subList(0, count), isInBase);
+      List<List<String>> first = listNumbers(prefix.subList(0, Math.max(0, prefix.size() - 1)), 1);
+      if (!first.equals(numbers.subList(0, Math.min(first.size(), numbers.size())))) {
+        return ChangeKind.NUMBER;
+      }
+    }
+    List<String> baseWords = listWords(seenByFirst, isInBase);
+    if (!numbers.equals(listNumbers(baseWords, 1))) {
       return ChangeKind.NUMBER;
     }
     return listNumbers(words, 2).equals(listNumbers(baseWords, 2))

@@ -2,6 +2,7 @@ package keel.core.text;
 
 import java.util.BitSet;
 import java.util.Objects;
+import keel.core.Hashes;
 import keel.core.state.PackedIds;
 import org.jspecify.annotations.Nullable;
 
@@ -56,5 +57,16 @@ public record Change(long id, @Nullable BitSet seenBy, boolean isAuthored) {
 
   public boolean isSeenBy(int head) {
     return seenBy == null || seenBy.get(head);
+  }
+
+  @Override
+  public boolean equals(@Nullable Object object) {
+    return object instanceof Change other && id == other.id && isEquivalentTo(other);
+  }
+
+  /** Reads the viewers only without an id, as a merge hashes the changes of every cell. */
+  @Override
+  public int hashCode() {
+    return id == PackedIds.NONE ? Objects.hashCode(seenBy) : (int) Hashes.mix(id);
   }
 }

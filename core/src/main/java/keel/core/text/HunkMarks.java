@@ -7,9 +7,11 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import keel.core.Mark;
 import keel.core.state.Entry;
@@ -121,9 +123,10 @@ final class HunkMarks {
 
   private Int2ObjectMap<Map<@Nullable BitSet, Change>> findFirstChanges() {
     Int2ObjectMap<Map<@Nullable BitSet, Change>> bySite = new Int2ObjectOpenHashMap<>();
+    Set<Change> visited = new HashSet<>();
     for (Cell cell : hunk) {
       for (Change change : cell.listChanges()) {
-        if (change.isAuthored()) {
+        if (change.isAuthored() && visited.add(change)) {
           bySite
               .computeIfAbsent(PackedIds.getSiteIndex(change.id()), _ -> new HashMap<>())
               .merge(change.seenBy(), change, (a, b) -> a.id() <= b.id() ? a : b);

@@ -7,12 +7,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
+import keel.core.Edit;
 import keel.core.Id;
 import keel.core.document.DocumentSnapshot;
 import keel.core.history.ChangeHistory;
 import keel.core.history.ChangeReader;
 import keel.core.history.ReadMark;
 import keel.core.scenario.ContendedHistory.Shape;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -113,6 +115,34 @@ class ContendedCostTest {
     private static void readText(Peer hub, DocumentSnapshot snapshot) {
       snapshot.getNode(hub.getId("p"));
     }
+  }
+
+  /** Lists the changes of the last {@code itemCount} edits of one long history. */
+  enum EditPage implements IntFunction<Runnable> {
+    LAST_EDITS;
+
+    @Override
+    public Runnable apply(int itemCount) {
+      Peer hub = new ContendedHistory(Shape.VALUE, 2, 1).addSequentialRounds(100, 10).hub;
+      Id node = hub.getId("p");
+      DocumentSnapshot snapshot = hub.document.createSnapshot();
+      return () -> {
+        ChangeHistory history =
+            snapshot.readChangeHistory(
+                List.of(node), (_, consumer) -> hub.log.forEach(consumer), false);
+        for (Edit edit : hub.log.reversed().subList(0, itemCount)) {
+          assertThat(history.listChanges(node, edit, edit)).hasSize(1);
+        }
+      };
+    }
+  }
+
+  @Test
+  void pageOfEditsReplaysTheirCommonHistoryOnce() throws ClassNotFoundException {
+    long smallCount = WorkCounter.measureWork(EditPage.LAST_EDITS, 4).callCount();
+    long largeCount = WorkCounter.measureWork(EditPage.LAST_EDITS, 16).callCount();
+
+    assertThat(largeCount).isLessThan(smallCount * 5 / 2);
   }
 
   @ParameterizedTest

@@ -21,6 +21,7 @@ public final class Locator {
   final OutlineRows rows;
   final Presenter presenter;
   private final Map<Id, Presenter.Summary> summaries = new HashMap<>();
+  private final Map<Id, Boolean> disputesByNode = new HashMap<>();
 
   public Locator(Presenter presenter) {
     this.presenter = presenter;
@@ -80,6 +81,8 @@ public final class Locator {
   }
 
   private boolean hasDisputedWords(NodeView node) {
-    return !ConflictNotes.listDisputes(tree.getDocument().getValueConflicts(node.id())).isEmpty();
+    return disputesByNode.computeIfAbsent(
+        node.id(),
+        id -> !ConflictNotes.listDisputes(tree.getDocument().getValueConflicts(id)).isEmpty());
   }
 }

@@ -41,11 +41,11 @@ public record RecoveryPages(DocumentSnapshot snapshot, StoredEdits edits, People
   public static final int MAX_PAGE_SIZE = Paging.MAX_PAGE_SIZE;
   private static final int EXCERPT_LENGTH = 200;
 
-  private static final int FIRST_EDIT_COUNT = 24;
+  private static final int FIRST_EDIT_COUNT = 8;
   private static final int FIRST_COMPARED_COUNT = 4;
 
-  /** About 2 s, in the units of {@link WorkScope#addMergeWork}. */
-  private static final long MAX_PAGE_MERGE_WORK = 100_000_000;
+  /** About 1 s, in the units of {@link WorkScope#addMergeWork}. */
+  private static final long MAX_PAGE_MERGE_WORK = 50_000_000;
 
   /** {@code items} are oldest first. */
   private record HistoryPage(NodeHistory history, List<HistoryItem> items, boolean hasMore) {}
