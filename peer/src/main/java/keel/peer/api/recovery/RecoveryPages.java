@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -44,8 +45,8 @@ public record RecoveryPages(DocumentSnapshot snapshot, StoredEdits edits, People
   private static final int FIRST_EDIT_COUNT = 8;
   private static final int FIRST_COMPARED_COUNT = 4;
 
-  /** About 1 s, in the units of {@link WorkScope#addMergeWork}. */
-  private static final long MAX_PAGE_MERGE_WORK = 50_000_000;
+  /** About 2 s in a contended paragraph, in the units of {@link WorkScope#addMergeWork}. */
+  private static final long MAX_PAGE_MERGE_WORK = 30_000_000;
 
   /** {@code items} are oldest first. */
   private record HistoryPage(NodeHistory history, List<HistoryItem> items, boolean hasMore) {}
@@ -107,18 +108,26 @@ public record RecoveryPages(DocumentSnapshot snapshot, StoredEdits edits, People
    */
   private HistoryPage readHistoryPage(Id node, List<Edit> stored, String cursor, int limit) {
     long editCount = FIRST_EDIT_COUNT;
+    HistoryPage shorter = null;
     while (true) {
       NodeHistory history = snapshot.startHistory(node);
       long startWork = WorkScope.getMergeWork();
       List<HistoryItem> items =
-          replayItems(history, stored, (int) Math.max(0, stored.size() - editCount));
+          replayItems(
+              history,
+              stored,
+              (int) Math.max(0, stored.size() - editCount),
+              shorter == null ? Long.MAX_VALUE : startWork + MAX_PAGE_MERGE_WORK);
+      if (items == null) {
+        return Objects.requireNonNull(shorter);
+      }
       long work = WorkScope.getMergeWork() - startWork;
       int end =
           cursor.isEmpty()
               ? items.size()
               : items.stream().map(HistoryItem::formatCursor).toList().indexOf(cursor);
       long growth =
-          Math.min(Math.max(4, 2L * limit / editCount), MAX_PAGE_MERGE_WORK / Math.max(1, work));
+          Math.min(Math.max(4, 2L * limit / editCount), MAX_PAGE_MERGE_WORK / Math.max(1, work + work / 2));
       boolean isWhole = editCount >= stored.size();
       if (isWhole && end < 0) {
         throw createBadCursor(cursor);
@@ -126,16 +135,25 @@ public record RecoveryPages(DocumentSnapshot snapshot, StoredEdits edits, People
         int start = Math.max(isWhole ? 0 : 1, end - limit);
         return new HistoryPage(history, items.subList(start, end), start > 0);
       }
+      if (end > 1) {
+        shorter = new HistoryPage(history, items.subList(1, end), true);
+      }
       editCount *= Math.max(2, growth);
     }
   }
 
-  /** Returns the versions of {@code stored} from soon after {@code firstIndex} on, oldest first. */
-  private static List<HistoryItem> replayItems(
-      NodeHistory history, List<Edit> stored, int firstIndex) {
+  /**
+   * Returns the versions of {@code stored} from soon after {@code firstIndex} on, oldest first; or
+   * null once {@link WorkScope#getMergeWork} exceeds {@code maxWork}.
+   */
+  private static @Nullable List<HistoryItem> replayItems(
+      NodeHistory history, List<Edit> stored, int firstIndex, long maxWork) {
     stored.subList(0, firstIndex).forEach(history::skipEdit);
     List<HistoryItem> items = new ArrayList<>();
     for (Edit edit : stored.subList(firstIndex, stored.size())) {
+      if (WorkScope.getMergeWork() > maxWork) {
+        return null;
+      }
       boolean isExact = history.isExact();
       NodeVersion own = history.applyEdit(edit);
       if (isExact) {
