@@ -6,8 +6,8 @@ import keel.core.state.Entry;
 import keel.core.state.StepSink;
 
 /**
- * Passes the steps of many edits to a replay that nobody reads before {@link #finishEdits}. It holds
- * back the new entries that change no tree, so a node's array is not copied for each of them.
+ * Passes the steps of many edits to a replay that nobody reads before {@link #finishEdits}. It
+ * holds back the new entries that change no tree, so a node's array is not copied for each of them.
  */
 final class BatchedReplay implements StepSink {
   private final NodeReplay replay;

@@ -212,7 +212,8 @@ public final class ChangeHistory {
     Prefix prefix = prefixesByComponent.get(component);
     if (prefix == null || prefix.editCount > sharedCount) {
       // A page goes back in time, so the distance from the end doubles.
-      int editCount = Math.max(0, sharedCount - Math.max(MIN_SUFFIX_LENGTH, all.size() - sharedCount));
+      int editCount =
+          Math.max(0, sharedCount - Math.max(MIN_SUFFIX_LENGTH, all.size() - sharedCount));
       prefix = new Prefix(editCount, new NodeReplay(current.nodes().sites, component, true));
       BatchedReplay batch = new BatchedReplay(prefix.replay);
       all.subList(0, editCount).forEach(each -> each.applyTo(batch));

@@ -57,7 +57,8 @@ final class StoredSteps {
   private final Set<Id> sideOpeningEdits = new HashSet<>();
   private final Map<Id, LongSet> namedNodesByEdit = new HashMap<>();
   private final Map<Id, LongSet> createdNodesByEdit = new HashMap<>();
-  private final IdentityHashMap<LongSet, List<ReplayedEdit>> editsByComponent = new IdentityHashMap<>();
+  private final IdentityHashMap<LongSet, List<ReplayedEdit>> editsByComponent =
+      new IdentityHashMap<>();
   private int stepCount;
 
   StoredSteps(ComparedState current, Collection<Id> nodes, EditReader edits, boolean hasGaps) {

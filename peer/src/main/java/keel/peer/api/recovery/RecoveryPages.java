@@ -127,7 +127,9 @@ public record RecoveryPages(DocumentSnapshot snapshot, StoredEdits edits, People
               ? items.size()
               : items.stream().map(HistoryItem::formatCursor).toList().indexOf(cursor);
       long growth =
-          Math.min(Math.max(4, 2L * limit / editCount), MAX_PAGE_MERGE_WORK / Math.max(1, work + work / 2));
+          Math.min(
+              Math.max(4, 2L * limit / editCount),
+              MAX_PAGE_MERGE_WORK / Math.max(1, work + work / 2));
       boolean isWhole = editCount >= stored.size();
       if (isWhole && end < 0) {
         throw createBadCursor(cursor);
