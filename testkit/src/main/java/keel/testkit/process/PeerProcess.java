@@ -89,7 +89,7 @@ public final class PeerProcess implements AutoCloseable {
 
   /** Sends SIGSTOP. */
   public void pause() throws IOException, InterruptedException {
-    sendSignal(process.pid(), "STOP");
+    signalProcess("STOP");
   }
 
   /** Waits until every thread has stopped after {@link #pause}; a system call finishes first. */
@@ -102,7 +102,7 @@ public final class PeerProcess implements AutoCloseable {
 
   /** Sends SIGCONT. */
   public void resume() throws IOException, InterruptedException {
-    sendSignal(process.pid(), "CONT");
+    signalProcess("CONT");
   }
 
   /** Kills the process if it is alive, and starts the peer again on new free ports. */
@@ -152,6 +152,17 @@ public final class PeerProcess implements AutoCloseable {
   public static void sendSignal(long pid, String signal) throws IOException, InterruptedException {
     Launcher.runCommand(new ProcessBuilder("sh", "-c", "kill -s " + signal + " " + pid))
         .requireSuccess();
+  }
+
+  /** The id of a process that has exited may belong to another process by now. */
+  private void signalProcess(String signal) throws IOException, InterruptedException {
+    Process current = process;
+    if (!current.isAlive()) {
+      throw new IOException(
+          "peer in %s exited with status %d before SIG%s:%n%s"
+              .formatted(dataDirectory, current.exitValue(), signal, readLog()));
+    }
+    sendSignal(current.pid(), signal);
   }
 
   private Path getLogFile() {
