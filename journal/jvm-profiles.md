@@ -46,3 +46,6 @@ C1 alone is as good for a first heal, but a warm peer is 1.45 times as fast with
 
 The cache has 72 MB instead of 57, and about 12 MB more are resident. The time to the first save did not change (0.6 to 0.8 s).
 `init`, `import` and `export` keep the earlier settings. `ArchiveRelocationMode=0` did not lower the resident size of one process.
+
+With the same jars, side by side, one run each at a load average of 80: `keel verify` of a million edits took 5.7 s with either setting. A new peer that was offered
+4,000 saves a second needed 85 s for 60,000 against 75 s, so the saturated save path may be a tenth slower until C2 reaches it. Its receiver used 21% of a core against 33%.

@@ -113,3 +113,17 @@ One profile of a receiver among four peers, over 25 s within the first 80 s of t
 
 No part is large enough to reach the target, even without compilation. Events of one interval now share one HTTP chunk; writing a chunk for each had 2.4% of the samples, and the gain was not measured.
 Not built: events only for the sections that an editor shows, which could save a tenth. Larger checkpoints would compose less, but a returning laptop would wait for more edits to be composed on demand.
+
+## Format 5 against 0.4.0
+
+`keel-bench run usual idle --peers 2 --editing-peers 1 --nodes 100000 --rate 150 --seconds 20 --warmup-seconds 20`. The three versions ran at the same time,
+each with its driver on two cores, twice. The load average was 70 to 90 on 32 cores, which about triples CPU times, so compare only within the table.
+
+| | Save p50, p99, ms | Receiver, % of a core | In the 20 s after the load |
+| --- | --- | --- | --- |
+| 0.4.0 | 43, 190; 41, 392 | 31.6, 32.0 | 6.6, 2.7 |
+| `a9d68c18`, with typing bursts and the synced mirror | 44, 347; 49, 268 | 32.2, 33.2 | 6.2, 2.9 |
+| With the [method profiles](jvm-profiles.md), and that day's changes to the merge and the conflict index | 31, 196; 33, 137 | 20.0, 19.8 | 1.9, 1.8 |
+
+So the fixes of 0.5.0 cost a receiver about 3%, which is within the noise. The target of 6% at 1,000 edits a second is still far. A profile of `a9d68c18` at that rate has the compilers
+at 25%, merging and logging at 14%, sockets and TLS at about 15%, and executed forms with events, the conflict count, collections, and checkpoints with composing at 7 to 8% each.

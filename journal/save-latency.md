@@ -100,3 +100,31 @@ make four times as many syncs in a catch-up.
 
 `ReplyIndex` kept them in a `TreeMap`, which was 13% of a pipelined save. `pipelining.mjs`, two cores, alternately at a load average of 30, the second and
 third 50,000 saves of two processes: 14,900 to 18,200 a second with the sorted map, and 17,300 to 22,700 with a hash table. The first 50,000 reach 11,300 to 11,900.
+
+## After many compositions, in format 5
+
+Each composition starts a log with a mirror, and the next save waits until all of them are durable. A desk merges about 45 in an ordinary heal,
+and a laptop over 100 in a heavy one. `SealedLogSyncTest` counts, from the merge to the reply of one save:
+
+| | 25 compositions: opened files, directory syncs | 100 compositions |
+| --- | --- | --- |
+| Before | 1,161, 29 | 15,861, 104 |
+| **Now** | 238, 4 | 913, 4 |
+
+For each new log, the event loop had opened every earlier log and mirror. The two `fsync` calls for each composition remain, and now run on idle workers too.
+The time that this saves on a real disk was not measured.
+
+A due checkpoint waited 2 to 8 s after the last *committed* composition, so a merge that took longer had to share the cores with a checkpoint.
+That may be why a slow laptop used twice the CPU time; it was read from the code, and not measured. The delay now restarts while the peer is catching up, for a minute at most.
+
+| Tried on the fixtures of `jvm-profiles.md` | Result |
+| --- | --- |
+| Workers and C2 at nice +8; one core, 25 saves a second, two runs each | Save p50 22 and 15 ms against 41 and 32, p90 128 and 60 against 191 and 188, p99 385 and 316 against 508 and 474. Not adopted: on Linux it needs `ThreadPriorityPolicy=1`, which also overrides a root user's `nice`, and a merge would lose to the laptop's other programs. |
+| Postponing a full collection by the growth of the last seconds, up to 128 MB, instead of that of the last 500 ms | Adopted. No full collection fell into the first second after a heal of 80,000 edits in three runs, against two of three. It comes a few seconds later. The guess that the limit would lower the peak of a heavy heal was wrong: 464 and 502 MB against 399 and 510. |
+
+What stands in the way of 50 ms and 350 MB:
+
+- A full collection takes 60 to 260 ms, about once in 10 s during and after a heavy heal. Every save in it waits.
+- A save wakes two threads five times, for three consecutive `fsync` calls. With workers and compilers on the same one or two cores, each wake-up queues.
+- The merge of 980,000 edits has about 100 MB live, and the rest of the process takes 170 MB. The conflict count and the history then promote about 25 MB of garbage a second,
+  so a lower peak needs more full collections.
