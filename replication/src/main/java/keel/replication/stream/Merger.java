@@ -105,6 +105,12 @@ public final class Merger {
   public CompletableFuture<Void> enqueueDifference(
       @Nullable Connection source, Difference difference, Counters bounds) {
     scheduleRound(0);
+    if (difference instanceof Difference.Composition composition
+        && composition.editCount() > 0
+        && Counters.copyOf(composition.range().to())
+            .isCoveredBy(context.version, queue.getVersion())) {
+      return CompletableFuture.completedFuture(null); // It was forwarded during its download.
+    }
     return queue.addEntry(difference, bounds, source).removal;
   }
 
