@@ -3,7 +3,7 @@ import type { Page, Route } from "@playwright/test";
 import { expect, waitForConvergence, waitUntilSaved } from "../support/fixtures";
 import type { TestPeer } from "../support/peer";
 import { OpenSection, test as base } from "./open-section";
-import { sortBySiteId } from "./site-order";
+import { sortByDeviceId } from "./device-order";
 import {
   advanceClock,
   PAUSE_MILLIS,
@@ -106,7 +106,7 @@ async function createTypists(first: OpenSection, second: OpenSection): Promise<[
 export const test = base.extend<{
   /** Both use one peer. */
   openTypists: (text: string) => Promise<[Typist, Typist]>;
-  /** Each uses a peer of their own. The first has the lower site id. */
+  /** Each uses a peer of their own. The first has the lower device id. */
   openRemoteTypists: (...texts: string[]) => Promise<[Typist, Typist]>;
 }>({
   openTypists: ({ openSection, openEditor }, use) =>
@@ -118,7 +118,7 @@ export const test = base.extend<{
     }),
   openRemoteTypists: ({ startPeers, openEditor }, use) =>
     use(async (...texts) => {
-      const peers = await sortBySiteId(
+      const peers = await sortByDeviceId(
         await startPeers(createManual(...texts.map(createParagraph))),
       );
       const id = await peers[0].findNodeId("Pumps");

@@ -18,7 +18,7 @@ interface Scenario {
   /** The further words that may be, because a user saw them whole. */
   oldWords?: string;
   expected: MergeResult;
-  /** The result if B has the lower site id, where that differs. */
+  /** The result if B has the lower device id, where that differs. */
   swappedExpected?: MergeResult;
   /** The sides are expected to be wrong. */
   hasKnownFault?: boolean;
@@ -75,6 +75,7 @@ const SCENARIOS: Record<string, Scenario> = {
     steps: ["A:|50 bar", "B:|50 bar", "B:125", "A:4", "B:\n", "A:7", "A:<Backspace>", "A:8 "],
     words: "125 48 50 bar",
     expected: { paragraphs: ["125", "50 bar"], sides: ["125\u202950 bar", "48 50 bar"] },
+    swappedExpected: { paragraphs: ["125", "48 50 bar"], sides: [] },
   },
   "a correction crosses the undo of an Enter": {
     texts: ["50 bar"],
@@ -122,8 +123,8 @@ const SCENARIOS: Record<string, Scenario> = {
       "A:x ",
     ],
     words: "M8 48 50 bar x",
-    expected: { paragraphs: ["48 ", "M8 x 50 bar"], sides: [] },
-    swappedExpected: { paragraphs: ["M8 ", "x 48 ", "50 bar"], sides: [] },
+    expected: { paragraphs: ["M8 ", "x 48 ", "50 bar"], sides: [] },
+    swappedExpected: { paragraphs: ["48 ", "M8 x 50 bar"], sides: [] },
   },
   "an Enter is undone beside an unfinished number": {
     texts: ["50 bar"],
@@ -210,11 +211,11 @@ const SCENARIOS: Record<string, Scenario> = {
       "A:5",
     ],
     words: "Stop. Y1135 Z114. Open.",
-    expected: {
+    expected: { paragraphs: ["Stop. Y1135 ", "Z114. Open."], sides: [] },
+    swappedExpected: {
       paragraphs: ["Stop. ", "Z114. Open."],
       sides: ["Stop. \u2029Z114. Open.", "Stop. Y1135 Open."],
     },
-    swappedExpected: { paragraphs: ["Stop. Y1135 ", "Z114. Open."], sides: [] },
   },
   "two lines precede one text": {
     texts: ["Open it."],
@@ -230,6 +231,7 @@ const SCENARIOS: Record<string, Scenario> = {
     ],
     words: "Use 125 Nm Fit 48 bolts Open it.",
     expected: { paragraphs: ["Use 125 Nm", "Fit 48 bolts", "Open it."], sides: [] },
+    swappedExpected: { paragraphs: ["Fit 48 bolts", "Use 125 Nm", "Open it."], sides: [] },
   },
   "two lines precede one word inside a text": {
     texts: ["Stop. 50 bar"],
@@ -243,6 +245,7 @@ const SCENARIOS: Record<string, Scenario> = {
     steps: ["A:|50 bar", "B:|50 bar", "A:125 Nm", "B:4", "A:\n", "B:8 bolts\n"],
     words: "125 Nm 48 bolts 50 bar",
     expected: { paragraphs: ["125 Nm", "48 bolts", "50 bar"], sides: [] },
+    swappedExpected: { paragraphs: ["48 bolts", "125 Nm", "50 bar"], sides: [] },
   },
   "a line and a word surround an older conflict": {
     texts: ["Open the valve and wait"],
@@ -314,7 +317,7 @@ const splitWords = (text: string) => text.split(/\s+/).filter(Boolean);
 for (const [name, scenario] of Object.entries(SCENARIOS)) {
   const { texts, steps, words, oldWords = "", hasKnownFault = false } = scenario;
   for (const isSwapped of [false, true]) {
-    test(`words stay whole if ${name}${isSwapped ? ", with swapped site ids" : ""}`, async ({
+    test(`words stay whole if ${name}${isSwapped ? ", with swapped device ids" : ""}`, async ({
       openRemoteTypists,
     }) => {
       const [first, second] = await openRemoteTypists(...texts);
