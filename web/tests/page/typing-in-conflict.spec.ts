@@ -395,7 +395,9 @@ test("the undo of typing that revived a paragraph keeps a colleague's word in it
   await ann.endBursts();
   await waitForConvergence(ann.peer, bo.peer);
 
-  await ann.expectExport("para:Use", "para:M8 ");
+  // A sentence with a digit is one unit, so the removal of "bolts" conflicts.
+  await ann.expectExport("para:Use", "para:M8 bolts ");
+  expect((await ann.listSides()).map((side) => side.trim())).toEqual(["M8 bolts", ""]);
 });
 
 test("a word that is extended before a conflict leaves no part in a hidden side", async ({
