@@ -95,7 +95,7 @@ final class CompositionModel {
   /** 1 more than the index of the step's latest type or attribute name, or 0. */
   int symbolNumber;
 
-  private final long[][] previousValuesByStep = new long[STEP_COUNT][0];
+  private final long[][] previousValuesByStep = new long[STEP_COUNT][];
   private int previousStep;
 
   // The counts of the step's fields so far. That of the ids starts again after a number.
@@ -119,7 +119,7 @@ final class CompositionModel {
     context = (context & HISTORY_MASK) | (long) (previousStep << Byte.SIZE | step) << HISTORY_BITS;
     previousStep = step;
     step = newStep;
-    if (previousValuesByStep[newStep].length == 0) {
+    if (previousValuesByStep[newStep] == null) {
       previousValuesByStep[newStep] = new long[DISTANCE_OFFSET + SEGMENT_ID];
     }
     previousValues = previousValuesByStep[newStep];
@@ -133,6 +133,13 @@ final class CompositionModel {
   /** Returns whether the previous step was of the same kind, and so on the same node. */
   boolean isRepeatedStep() {
     return step == previousStep;
+  }
+
+  /**
+   * Returns false after the step's second number, where ids are nearly always those of contexts.
+   */
+  boolean mayNameNode() {
+    return numberCount < 2;
   }
 
   void addSymbol(int symbol) {

@@ -33,7 +33,7 @@ final class ContextTreeWriter {
   /** A split must save this much, and a share of a bit for each sample, as it takes time. */
   private static final float MIN_GAIN_BITS = 24;
 
-  private static final float MIN_GAIN_BITS_PER_SAMPLE = 0.01f;
+  private static final float MIN_GAIN_BITS_PER_SAMPLE = 0.03f;
 
   private static final int LOGARITHM_BITS = 10;
   private static final float[] LOGARITHMS = new float[1 << LOGARITHM_BITS];

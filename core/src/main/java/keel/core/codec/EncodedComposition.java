@@ -45,7 +45,9 @@ public final class EncodedComposition {
 
   static final int STEP_COLUMN = 1;
   static final int TEXT_COLUMN = 2;
-  private static final int COLUMN_COUNT = 3;
+
+  /** That of the present format. */
+  public static final int COLUMN_COUNT = 3;
 
   private final List<byte[]> columns;
   private final int editCount;

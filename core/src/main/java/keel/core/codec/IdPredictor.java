@@ -1,6 +1,5 @@
 package keel.core.codec;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import keel.core.composition.CounterRange;
 import keel.core.state.PackedIds;
@@ -31,11 +30,11 @@ final class IdPredictor {
   /** The id of the latest key segment, or that of the last inserted character. */
   static final int SEGMENT = 5;
 
-  /** The latest two steps that have mentioned the node. */
-  static final int FIRST_MENTION = 6;
+  /** The latest step that has mentioned the node. */
+  static final int MENTION = 6;
 
-  /** The latest ids of the history, which has those that the bases above did not predict. */
-  static final int FIRST_RECENT = FIRST_MENTION + 2;
+  /** The latest ids of the history, which has those that no base before the mention was near. */
+  static final int FIRST_RECENT = MENTION + 1;
 
   static final int RECENT_COUNT = 4;
 
@@ -69,15 +68,16 @@ final class IdPredictor {
 
   static final int NO_ID = OTHER_ID + 1;
 
+  // Larger tables save 1% of the bytes, and cost more time in cache misses.
   private static final int MAX_HISTORY_LENGTH = 1 << 12;
-  private static final int MAX_HOLDER_COUNT = 1 << 14;
-  private static final int MAX_MENTION_COUNT = 1 << 12;
+  private static final int MAX_HOLDER_COUNT = 1 << 13;
+  private static final int MAX_MENTION_COUNT = 1 << 13;
 
   /** The search for a mentioned id ends after this many words of {@link #mentionedBits}. */
   private static final int MAX_SCANNED_WORD_COUNT = 4;
 
-  /** By base, up to the mentions. */
-  final long[] bases = new long[FIRST_RECENT];
+  /** By base, before the mention. */
+  final long[] bases = new long[MENTION];
 
   final long[] history;
 
@@ -93,15 +93,15 @@ final class IdPredictor {
   final int[] ends;
   private final long[] firstIndexes;
 
-  /** By the index of a new id, the index in {@link #nodes} of the node that has its step. */
-  private final int[] holders;
+  /** By the low bits of the index of a new id, the node that has its step. */
+  private final long[] holders;
 
-  private final LongArrayList nodes = new LongArrayList();
   private long stepIndex;
 
-  /** Two for each hash of an id. */
+  /** By the hash of an id, the latest step that has mentioned it. */
   private final long[] mentions;
 
+  /** By the hash of an id, whether a step has mentioned it. */
   private final long[] mentionedBits;
 
   /** {@code ranges} are in the order of the header. */
@@ -115,10 +115,9 @@ final class IdPredictor {
       firstIndexes[site + 1] = firstIndexes[site] + ends[site] - starts[site];
     }
     history = new long[getTableSize(getNewIdCount() / 2, MAX_HISTORY_LENGTH)];
-    holders = new int[getTableSize(getNewIdCount(), MAX_HOLDER_COUNT)];
-    mentions = new long[2 * getTableSize(getNewIdCount() / 4, MAX_MENTION_COUNT)];
+    holders = new long[getTableSize(getNewIdCount(), MAX_HOLDER_COUNT)];
+    mentions = new long[getTableSize(getNewIdCount(), MAX_MENTION_COUNT)];
     mentionedBits = new long[mentions.length / 2];
-    nodes.add(PackedIds.NONE);
   }
 
   /** Returns a power of two of at least {@code size}, unless that exceeds {@code maxSize}. */
@@ -156,12 +155,17 @@ final class IdPredictor {
 
   /** Returns the id of any {@code base} except {@link #AGED}. */
   long getBase(int base) {
-    return base < FIRST_RECENT ? bases[base] : history[getPosition(base) & (history.length - 1)];
+    if (base < MENTION) {
+      return bases[base];
+    }
+    return base == MENTION
+        ? mentions[hashId(bases[NODE]) & (mentions.length - 1)]
+        : history[getPosition(base) & (history.length - 1)];
   }
 
   long getHolder(int symbol) {
     long index = stepIndex + symbol - FIRST_HOLDER - MAX_HOLDER_DISTANCE;
-    return nodes.getLong(holders[(int) index & (holders.length - 1)]);
+    return holders[(int) index & (holders.length - 1)];
   }
 
   /** Returns the distance from {@code id} to the next mentioned id, or 0 if none is near. */
@@ -177,25 +181,17 @@ final class IdPredictor {
     return 0;
   }
 
-  void startNode(long node) {
-    nodes.add(node);
-    int slot = getMentionSlot(node);
-    bases[NODE] = node;
-    bases[FIRST_MENTION] = mentions[slot];
-    bases[FIRST_MENTION + 1] = mentions[slot + 1];
-  }
-
   /** Sets the id of the current step, which is on the current node. */
   void setStepId(long id) {
     bases[STEP] = id;
     stepIndex = findNewIndex(id);
-    holders[(int) stepIndex & (holders.length - 1)] = nodes.size() - 1;
+    holders[(int) stepIndex & (holders.length - 1)] = bases[NODE];
   }
 
   /** Records an {@code id} that was coded with {@code symbol}. */
   void addId(long id, int symbol) {
     bases[PREVIOUS_ID] = id;
-    if (symbol >= FIRST_MENTION * SYMBOLS_PER_BASE || symbol % SYMBOLS_PER_BASE == FAR) {
+    if (symbol >= MENTION * SYMBOLS_PER_BASE || symbol % SYMBOLS_PER_BASE == FAR) {
       history[historyLength++ & (history.length - 1)] = id;
     }
   }
@@ -206,21 +202,12 @@ final class IdPredictor {
     if (id == bases[NODE] || Math.abs(id - stepId) <= MAX_NEAR_DISTANCE) {
       return;
     }
-    int slot = getMentionSlot(id);
-    // No branch waits for the slot, which is rarely in the cache.
-    long latest = mentions[slot];
-    long keptMask = (Math.abs(latest - stepId) - MAX_NEAR_DISTANCE - 1) >> (Long.SIZE - 1);
-    mentions[slot + 1] = (mentions[slot + 1] & keptMask) | (latest & ~keptMask);
-    mentions[slot] = stepId;
     int hash = hashId(id);
+    mentions[hash & (mentions.length - 1)] = stepId;
     mentionedBits[hash >>> 6 & (mentionedBits.length - 1)] |= 1L << hash;
   }
 
   private int getPosition(int base) {
     return base == SUCCESSOR ? agedPosition + 1 : historyLength - 1 - (base - FIRST_RECENT);
-  }
-
-  private int getMentionSlot(long id) {
-    return 2 * hashId(id) & (mentions.length - 1);
   }
 }

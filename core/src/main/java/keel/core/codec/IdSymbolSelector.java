@@ -31,7 +31,7 @@ final class IdSymbolSelector {
   /** By the hash of an id, the low bits of its latest position in the history. */
   private final char[] positions;
 
-  private final char[][][] countsByField = new char[CompositionModel.STEP_COUNT][0][];
+  private final char[][][] countsByField = new char[CompositionModel.STEP_COUNT][][];
   private char[] counts = {};
   private int bestSymbol;
   private float bestBits;
@@ -141,7 +141,7 @@ final class IdSymbolSelector {
 
   private char[] getCounts(int field) {
     int step = field >>> Byte.SIZE;
-    if (countsByField[step].length == 0) {
+    if (countsByField[step] == null) {
       countsByField[step] = new char[FrequencyTable.SYMBOL_COUNT][];
     }
     if (countsByField[step][field & 0xff] == null) {

@@ -15,6 +15,15 @@ import keel.core.state.PackedIds;
 
 /** Reads what {@link StepEncoder} wrote. Used by one thread at a time. */
 final class PredictedStepDecoder extends StepDecoder {
+  /** Keystrokes and column numbers are mostly one of these. */
+  private static final String[] ASCII_STRINGS = new String[CompositionModel.PAGE_SIZE];
+
+  static {
+    for (char character = 0; character < ASCII_STRINGS.length; character++) {
+      ASCII_STRINGS[character] = String.valueOf(character);
+    }
+  }
+
   private final SymbolDecoder input;
   private final TextDecoder text;
 
@@ -62,7 +71,7 @@ final class PredictedStepDecoder extends StepDecoder {
     long localId = readNodeId();
     long node = toId(localId, 1);
     ids.bases[IdPredictor.CURSOR] = localId;
-    ids.startNode(localId);
+    ids.bases[IdPredictor.NODE] = localId;
     return node;
   }
 
@@ -73,7 +82,7 @@ final class PredictedStepDecoder extends StepDecoder {
     long parent = localParent == PackedIds.NONE ? localParent : toId(localParent, 1);
     long localId = readLocalId(model.nextId());
     long node = toId(localId, 1);
-    ids.startNode(localId);
+    ids.bases[IdPredictor.NODE] = localId;
     ids.setStepId(localId);
     String type = readSymbol();
     Entry.Placement initial = Entry.Placement.createInitial(node, parent, readKey());
@@ -185,7 +194,7 @@ final class PredictedStepDecoder extends StepDecoder {
     if (isEntryIdNext) {
       isEntryIdNext = false;
       ids.setStepId(localId);
-    } else {
+    } else if (model.mayNameNode()) {
       ids.addMention(localId);
     }
     return id;
@@ -367,7 +376,9 @@ final class PredictedStepDecoder extends StepDecoder {
           (char) (page * CompositionModel.PAGE_SIZE + symbol % CompositionModel.PAGE_SIZE);
       history = history << Byte.SIZE | symbol;
     }
-    return new String(characters, 0, length);
+    return length == 1 && characters[0] < ASCII_STRINGS.length
+        ? ASCII_STRINGS[characters[0]]
+        : new String(characters, 0, length);
   }
 
   private long toId(long localId, int minCounter) {

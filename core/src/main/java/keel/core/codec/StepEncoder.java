@@ -82,7 +82,7 @@ final class StepEncoder extends EntryEncoder {
       long node = toLocalId(delta.node);
       writeNodeId(node);
       ids.bases[IdPredictor.CURSOR] = node;
-      ids.startNode(node);
+      ids.bases[IdPredictor.NODE] = node;
       keys.previousKey = KeyModel.NO_KEY;
     } else {
       writeCreation(delta.node, delta.creation);
@@ -117,7 +117,7 @@ final class StepEncoder extends EntryEncoder {
     writeNodeId(toLocalId(creation.initial().family()));
     long localId = toLocalId(node);
     writeLocalId(model.nextId(), localId);
-    ids.startNode(localId);
+    ids.bases[IdPredictor.NODE] = localId;
     ids.setStepId(localId);
     writeSymbol(creation.type());
     writeKey(creation.initial().key());
@@ -213,7 +213,7 @@ final class StepEncoder extends EntryEncoder {
     if (isEntryIdNext) {
       isEntryIdNext = false;
       ids.setStepId(localId);
-    } else if (localId != PackedIds.NONE) {
+    } else if (localId != PackedIds.NONE && model.mayNameNode()) {
       ids.addMention(localId);
     }
   }
