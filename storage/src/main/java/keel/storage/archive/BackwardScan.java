@@ -62,6 +62,6 @@ final class BackwardScan {
   }
 
   private static boolean isNeeded(byte[] summary, NavigableSet<Id> sought) {
-    return sought.isEmpty() || SiteRanges.containsAny(summary, sought);
+    return sought.isEmpty() || !SiteRanges.selectIds(summary, sought).isEmpty();
   }
 }

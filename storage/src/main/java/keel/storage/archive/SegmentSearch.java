@@ -60,7 +60,7 @@ final class SegmentSearch implements StoredEdits {
         () -> {
           for (int index = segments.size() - 1; index >= 0 && !remaining.isEmpty(); index--) {
             EditSegment.Blocks blocks = segments.get(index).openBlocks(disk);
-            if (SiteRanges.containsAny(blocks.getSummary(), remaining)) {
+            if (!SiteRanges.selectIds(blocks.getSummary(), remaining).isEmpty()) {
               findInSegment(blocks, remaining, found);
             }
           }
@@ -259,12 +259,17 @@ final class SegmentSearch implements StoredEdits {
       throws IOException {
     List<byte[]> summaries = blocks.readSummaries(disk);
     for (int index = 0; index < summaries.size(); index++) {
-      if (SiteRanges.containsAny(summaries.get(index), remaining)) {
-        for (Edit edit : blocks.readBlock(disk, index)) {
-          NavigableSet<Id> included =
-              remaining.subSet(new Id(edit.site(), edit.firstCounter()), true, edit.getId(), true);
-          included.forEach(id -> found.put(id, edit));
-          included.clear();
+      // A block has a thousand edits and few of the ids, so each edit is compared only with those.
+      NavigableSet<Id> blockIds = SiteRanges.selectIds(summaries.get(index), remaining);
+      if (blockIds.isEmpty()) {
+        continue;
+      }
+      for (Edit edit : blocks.readBlock(disk, index)) {
+        for (Id id = blockIds.ceiling(new Id(edit.site(), edit.firstCounter()));
+            id != null && id.site() == edit.site() && id.counter() <= edit.lastCounter();
+            id = blockIds.higher(id)) {
+          found.put(id, edit);
+          remaining.remove(id);
         }
       }
     }

@@ -3,6 +3,7 @@ package keel.storage.segment;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.function.IntSupplier;
 import keel.core.ByteReader;
 import keel.core.ByteWriter;
@@ -59,17 +60,19 @@ public final class SiteRanges {
     return decoded;
   }
 
-  /** Returns whether the {@code encoded} ranges include one of {@code ids}. */
-  public static boolean containsAny(byte[] encoded, NavigableSet<Id> ids) {
+  /** Returns those of {@code ids} that the {@code encoded} ranges include. */
+  public static NavigableSet<Id> selectIds(byte[] encoded, NavigableSet<Id> ids) {
+    NavigableSet<Id> selected = new TreeSet<>();
     for (ByteReader reader = new ByteReader(encoded); reader.hasRemaining(); ) {
       Id before = new Id(reader.readLong(), reader.readInt(Edit.MAX_COUNTER));
       long last = before.counter() + reader.readVarint();
-      Id next = ids.higher(before);
-      if (next != null && next.site() == before.site() && next.counter() <= last) {
-        return true;
+      for (Id next = ids.higher(before);
+          next != null && next.site() == before.site() && next.counter() <= last;
+          next = ids.higher(next)) {
+        selected.add(next);
       }
     }
-    return false;
+    return selected;
   }
 
   /** Calls {@link #addRange} for each of the {@code encoded} ranges. */
