@@ -21,6 +21,9 @@ public final class MemorySegmentTable extends RecordTable {
   private final DecodedBlockCache cache = new DecodedBlockCache();
   private byte[] encodedBlock = {};
 
+  /** The block in {@link #encodedBlock}, or -1. Ascending keys that it lacks read it only once. */
+  private int encodedIndex = -1;
+
   MemorySegmentTable(Disk disk, String name) throws IOException {
     super(disk, name, FileFormat.MEMORY_SEGMENT);
   }
@@ -36,6 +39,7 @@ public final class MemorySegmentTable extends RecordTable {
       try {
         cache.endInterval();
         encodedBlock = new byte[0];
+        encodedIndex = -1;
       } finally {
         cacheLock.unlock();
       }
@@ -80,8 +84,12 @@ public final class MemorySegmentTable extends RecordTable {
   private byte @Nullable [] searchCachedBlock(int blockIndex, long key) {
     CompressedRecords block = cache.findBlock(blockIndex);
     if (block == null) {
-      encodedBlock = reserveBlock(blockIndex, encodedBlock);
-      readBlock(blockIndex, encodedBlock);
+      if (encodedIndex != blockIndex) {
+        encodedIndex = -1; // The block may be damaged.
+        encodedBlock = reserveBlock(blockIndex, encodedBlock);
+        readBlock(blockIndex, encodedBlock);
+        encodedIndex = blockIndex;
+      }
 
       int length = file.getLength(blockIndex);
       if (!CompressedRecords.containsKey(new ByteReader(encodedBlock, 0, length), key)) {
