@@ -6,14 +6,14 @@ import java.util.Arrays;
 import java.util.function.IntConsumer;
 
 /**
- * A map from node ids to the slots of a {@link BlockOrder}. A <i>page</i> has the slots of 16
- * consecutive ids in one cache line, so neighbouring nodes cost one cache miss together. Used by
- * one thread at a time.
+ * A map from node ids to the slots of a {@link BlockOrder}. A <i>page</i> has the slots of 8
+ * consecutive ids, so neighbouring nodes cost one cache miss together. Used by one thread at a
+ * time.
  */
 final class SlotMap {
   static final int NO_SLOT = -1;
 
-  private static final int PAGE_SHIFT = 4;
+  private static final int PAGE_SHIFT = 3;
   private static final int PAGE_LENGTH = 1 << PAGE_SHIFT;
 
   /** By an id without its low bits, the start of its page in {@link #codes}. */
@@ -23,7 +23,7 @@ final class SlotMap {
   private int[] codes;
 
   SlotMap(int expectedCount) {
-    int pageCount = expectedCount / 6;
+    int pageCount = expectedCount / 3;
     pageStarts = new Long2IntOpenHashMap(pageCount);
     codes = new int[(1 + pageCount) * PAGE_LENGTH];
   }

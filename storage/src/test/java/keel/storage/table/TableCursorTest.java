@@ -7,17 +7,24 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import keel.core.ByteReader;
 import keel.core.NodeRecord;
 import keel.core.NodeStore;
 import keel.core.RecordCursor;
+import keel.storage.disk.Disk;
+import keel.storage.disk.DiskFile;
+import keel.storage.disk.ForwardingDisk;
+import keel.storage.disk.ForwardingFile;
 import keel.storage.disk.LocalDisk;
 import keel.storage.file.FileNames;
 import org.junit.jupiter.api.Test;
@@ -27,6 +34,7 @@ class TableCursorTest {
   private static final int MAX_KEY = 20_000;
 
   private final Random random = new Random(1);
+  private final AtomicInteger readCount = new AtomicInteger();
 
   @TempDir Path directory;
 
@@ -51,6 +59,33 @@ class TableCursorTest {
           record == null ? null : record.readBytes(record.getEnd() - record.getPosition());
       assertThat(actual).as("key %d", key).isEqualTo(store.readRecord(key));
     }
+  }
+
+  /** A merge reads each node's parent and siblings, which are a few blocks before or after it. */
+  @Test
+  void scanThatReturnsToNearbyKeysReadsEachBlockOnce() throws IOException {
+    RecordTable table = writeTable(FileNames.Kind.LIVE, 1, 1);
+    RecordCursor cursor = new TableStore(new byte[0], List.of(table), List.of(), true).openCursor();
+    readCount.set(0);
+    for (long key = 100; key < MAX_KEY - 100; key += 10) {
+      assertThat(cursor.openRecord(key)).isNotNull();
+      assertThat(cursor.openRecord(key + random.nextInt(-99, 99))).isNotNull();
+    }
+    assertThat(readCount.get()).isBetween(table.firstKeys.length / 2, table.firstKeys.length + 16);
+  }
+
+  @Test
+  void ascendingKeysThatASegmentLacksReadEachBlockOnce() throws IOException {
+    RecordTable segment = writeTable(FileNames.Kind.MEMORY, 1, 0.5);
+    Set<Long> presentKeys = new HashSet<>();
+    segment.scanRecords().toIterator().forEachRemaining(record -> presentKeys.add(record.key()));
+    readCount.set(0);
+    for (long key = 1; key <= MAX_KEY; key++) {
+      if (!presentKeys.contains(key)) {
+        assertThat(segment.findRecord(key)).isNull();
+      }
+    }
+    assertThat(readCount.get()).isBetween(1, segment.firstKeys.length);
   }
 
   @Test
@@ -151,10 +186,26 @@ class TableCursorTest {
     };
   }
 
+  /** Returns a disk that adds each read of a file to {@link #readCount}. */
+  private Disk createCountingDisk() {
+    return new ForwardingDisk(new LocalDisk(directory)) {
+      @Override
+      public DiskFile openFile(String name, boolean isWritable) throws IOException {
+        return new ForwardingFile(super.openFile(name, isWritable)) {
+          @Override
+          public void readFully(long position, ByteBuffer target) throws IOException {
+            readCount.incrementAndGet();
+            super.readFully(position, target);
+          }
+        };
+      }
+    };
+  }
+
   /** Has each key with {@code probability}. Some records are indexed, and some exceed a block. */
   private RecordTable writeTable(FileNames.Kind kind, int number, double probability)
       throws IOException {
-    try (TableWriter writer = new TableWriter(new LocalDisk(directory), kind, number)) {
+    try (TableWriter writer = new TableWriter(createCountingDisk(), kind, number)) {
       for (long key = 1; key <= MAX_KEY; key++) {
         if (random.nextDouble() < probability) {
           ByteBuffer bytes = ByteBuffer.allocate(random.nextInt(500) == 0 ? 20_000 : 60);
