@@ -74,12 +74,12 @@ So does an undo of the typing that revived a deleted empty paragraph: it deletes
 | When the peer ends a burst | 7 s after the input that a renewal reports, [counted so that no delay lengthens it](bugs/burst-outlasts-its-input.md) | Only edits extend it: an open composition sends none, and tests with a fixed page clock would depend on the machine's speed. |
 | Tabs that never pause together | [A common pause](bugs/two-tabs-starve-edits.md) once an edit is 6.5 s old | Publishing a prefix: no prefix is free of half words unless all tabs were between words at its end. |
 | A release, join or stop inside a word | [It waits](bugs/unfinished-word-in-release.md). | Capturing the published version: a checkpoint and a snapshot hold only the present one. |
-| A catch-up inside a word | Still merged at once. Backspace, Enter and undo in the hidden word are now tested. | Waiting for the word would add up to 5.5 s to a heal for each typist on its path. |
+| A catch-up inside a word | Still merged at once. Backspace, Enter and undo in the hidden word are now tested; that it is hidden is an expected failure. | Waiting for the word would add up to 5.5 s to a heal for each typist on its path. |
 
 Two faults above are fixed: [the hidden side's first key](bugs/hidden-side-keeps-word-prefix.md) and [the revived paragraph](bugs/undo-deletes-revived-paragraph.md).
 
 The table of `typing-in-conflict.spec.ts` had a race: whether a colleague's first word arrived before the other's first key, or was deferred, depended on when the page
-had learned of their caret. That explains its varying results, and the ["two values without a conflict"](bugs/junction-doubles-space.md). `BurstSchedule` now fixes the order, and every sequence asserts its exact result.
+had learned of their caret. That explains its varying results, and the ["two values without a conflict"](bugs/junction-doubles-space.md). The fixture also sorted its peers by site id, although device ids order insertions at one point. `BurstSchedule` and `sortByDeviceId` now fix both orders, and every sequence asserts its exact result.
 
 One is still wrong. A line that is typed before a sentence with a conflict is a part of that sentence until its Enter, so its first digit extends the hidden side to "Use Open the A and wait".
 Starting the range at the digit would give the same text on a choice. The split would have to shrink the side again, which needs to know which of its words were copied.

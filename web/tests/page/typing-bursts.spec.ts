@@ -3,7 +3,7 @@ import type { Page } from "@playwright/test";
 import { holdReplies } from "../support/delays";
 import { expect, waitUntilSaved } from "../support/fixtures";
 import { advanceClock, createParagraph, createTable, expectTexts, readTexts } from "./support";
-import { test } from "./two-typists";
+import { test, type Typist } from "./two-typists";
 
 /** Waits until the editor has checked for the end of its burst, and has gone on. */
 async function waitForRenewal(page: Page): Promise<void> {
@@ -196,6 +196,31 @@ test("a user who never pauses gets a colleague's edit between two words", async 
   expect(await ann.readSectionText()).toBe(`Wait. Stop. Go${" on".repeat(wordCount)}`);
 });
 
+/** Ann types "1", and then catches up with Bo's "346" at the same offset. */
+async function catchUpInsideWord(ann: Typist, bo: Typist): Promise<void> {
+  const [node, other] = [await bo.peer.findNodeId("Use  Nm"), await bo.peer.findNodeId("x")];
+  await bo.peer.api.setOnline(false);
+  await ann.selectText("Use | Nm");
+  await ann.typeKeys("1");
+  await bo.peer.submitEdit("Bo", { op: "text", node, offset: 4, insert: "346" });
+  for (let count = 0; count < 400; count++) {
+    await bo.peer.submitEdit("Bo", { op: "text", node: other, offset: 0, insert: "x" });
+  }
+
+  await bo.peer.api.setOnline(true);
+  await expect.poll(async () => (await readTexts(ann.page))[1]).toBe("x".repeat(401));
+}
+
+test("a catch-up does not hide the word that is being typed", async ({ openRemoteTypists }) => {
+  const [ann, bo] = await openRemoteTypists("Use  Nm", "x");
+
+  await catchUpInsideWord(ann, bo);
+
+  const [text] = await readTexts(ann.page);
+  test.fail();
+  expect(text).toBe("Use 1 Nm");
+});
+
 for (const [keys, expectedSide] of Object.entries({
   "2 7 Backspace 5": "Use 125 Nm",
   "2 5 Enter": "Use 125\u2029 Nm",
@@ -205,16 +230,7 @@ for (const [keys, expectedSide] of Object.entries({
     openRemoteTypists,
   }) => {
     const [ann, bo] = await openRemoteTypists("Use  Nm", "x");
-    const [node, other] = [await bo.peer.findNodeId("Use  Nm"), await bo.peer.findNodeId("x")];
-    await bo.peer.api.setOnline(false);
-    await ann.selectText("Use | Nm");
-    await ann.typeKeys("1");
-    await bo.peer.submitEdit("Bo", { op: "text", node, offset: 4, insert: "346" });
-    for (let count = 0; count < 400; count++) {
-      await bo.peer.submitEdit("Bo", { op: "text", node: other, offset: 0, insert: "x" });
-    }
-
-    await bo.peer.api.setOnline(true);
+    await catchUpInsideWord(ann, bo);
     await expectTexts(ann.page, ["Use 346 Nm", "x".repeat(401)]);
     for (const key of keys.split(" ")) {
       await ann.page.keyboard.press(key);
