@@ -61,6 +61,8 @@ A count of allocations would have missed the cubic scans, which allocate nothing
 
 ## The record is still quadratic
 
+[A later change](contended-record.md) made it linear in another way, and replaced `DecodedRecords`.
+
 Each concurrent author stores the merge that they saw. An experiment wrote each distinct side and merged tombstone of a record once, and the others as
 ranges of references. It changed no entry, and passed a round trip through the record and its columns.
 

@@ -10,6 +10,9 @@ import keel.core.Conflict;
 import keel.core.history.KnownSides;
 import keel.core.history.SideHistory;
 import keel.core.scenario.ContendedHistory.Shape;
+import keel.core.state.Entry.TextSides;
+import keel.core.state.EntryKind;
+import keel.core.state.HiddenSide;
 import org.junit.jupiter.api.Test;
 
 /** Authors lag by so many edits that stored merges are pruned, and sides are archived. */
@@ -33,6 +36,19 @@ class LaggingAuthorsTest {
       }
     }
     assertThat(missing).isEmpty();
+  }
+
+  @Test
+  void stateHasFewCopiesOfAnArchivedSide() {
+    Peer hub = new ContendedHistory(Shape.VALUE, 24, 1).addLaggingRounds(50, 1, 80).hub;
+
+    List<HiddenSide> archived =
+        hub.document.lookUp(hub.getId("p")).<TextSides>getList(EntryKind.TEXT_SIDE).stream()
+            .flatMap(entry -> entry.sides().stream())
+            .filter(HiddenSide::isArchived)
+            .toList();
+
+    assertThat(archived.size()).isBetween(1000, 3 * Set.copyOf(archived).size());
   }
 
   private static void removeWords(Set<String> words, String text) {
