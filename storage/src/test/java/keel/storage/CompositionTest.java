@@ -278,6 +278,10 @@ class CompositionTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 15, 100})
   void backlogStartsWithSmallPartsAndGoesOnWithCombinedOnesThatDoNotOverlap(int heldEditCount) {
+    // As by default, a piece has enough edits to stay beside its combinations.
+    runtime.compositionPolicy = new CompositionPolicy(2, 0, 8 << 10, 50);
+    runtime.await(origin.close());
+    origin = Fixtures.open(runtime, originDisk);
     Replica laptop = joinWithHistory(origin, laptopDisk);
     saveInserts(runtime, origin, heldEditCount);
     catchUp(origin, laptop);

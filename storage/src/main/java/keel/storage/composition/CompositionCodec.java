@@ -15,8 +15,8 @@ import keel.storage.file.Encodings;
 
 /**
  * The bytes of a composition, which are the same on the wire, in the log and in a kept file. They
- * are length-prefixed fields: the header as a Zstandard frame, the other columns, and the CRC-32C of
- * those fields. In formats 2 to 4, each column is a frame or empty, and there is no checksum.
+ * are length-prefixed fields: the header as a Zstandard frame, the other columns, and the CRC-32C
+ * of those fields. In formats 2 to 4, each column is a frame or empty, and there is no checksum.
  * Thread-safe.
  */
 public final class CompositionCodec {

@@ -166,11 +166,11 @@ public final class KeptCompositions {
     }
   }
 
-  /** Combines the latest compositions below half of {@code tierBytes}, once they fill it. */
+  /** Combines the latest compositions below the tier of {@code tierBytes}, once they fill it. */
   private void combineLatest(long tierBytes, CompositionPolicy policy) throws IOException {
     int start = combinable.size();
     long byteCount = 0;
-    while (start > 0 && combinable.get(start - 1).measureFile(disk) < tierBytes / 2) {
+    while (start > 0 && isBelowTier(combinable.get(start - 1), tierBytes)) {
       byteCount += combinable.get(--start).measureFile(disk);
     }
     if (start == combinable.size() || byteCount < tierBytes) {
@@ -203,6 +203,11 @@ public final class KeptCompositions {
     superseded.forEach(this::delete);
   }
 
+  /** A combination is smaller than the sum of its inputs, so a tier starts below its size. */
+  private boolean isBelowTier(KeptComposition kept, long tierBytes) throws IOException {
+    return kept.measureFile(disk) < 2 * tierBytes / 3;
+  }
+
   /** A piece with fewer than {@code minFirstEditCount} edits is kept only behind another. */
   private void keepPiece(
       FileNames.Numbered name, Composer composer, int minFirstEditCount, CompositionPolicy policy)
@@ -214,8 +219,7 @@ public final class KeptCompositions {
     for (int tier = TIER_COUNT - 1; tier >= 0; tier--) {
       combineLatest(policy.maxEditBytes() / Math.powExact(TIER_SIZE_RATIO, tier), policy);
     }
-    if (!combinable.isEmpty()
-        && combinable.getLast().measureFile(disk) >= policy.maxEditBytes() / 2) {
+    if (!combinable.isEmpty() && !isBelowTier(combinable.getLast(), policy.maxEditBytes())) {
       combinable.clear();
     }
   }
