@@ -19,13 +19,10 @@ import keel.core.MalformedDataException;
 final class SymbolDecoder {
   private static final int FIELD_COUNT = SYMBOL_COUNT * SYMBOL_COUNT;
 
-  // The leaves. That of a field or context without symbols has no valid cursor.
-  private static final int MISSING = 0;
+  /** The leaf of a field or context without symbols. A lower leaf is its only symbol. */
+  private static final int MISSING = SYMBOL_COUNT;
 
-  /** From this leaf on: those that have only one symbol, and need no run. */
-  private static final int FIRST_CERTAIN = 1;
-
-  private static final int FIRST_RUN = FIRST_CERTAIN + SYMBOL_COUNT;
+  private static final int FIRST_RUN = MISSING + 1;
 
   /** A negative node has the offset of its children, and then the shift of its feature. */
   private static final int SHIFT_BITS = 6;
@@ -49,10 +46,10 @@ final class SymbolDecoder {
 
   private int nodeCount;
 
-  /** Each symbol once, for the certain leaves, and then the runs. */
-  private byte[] symbols = new byte[SYMBOL_COUNT];
+  /** The runs. */
+  private byte[] symbols = {};
 
-  /** By leaf, the index of its next symbol. */
+  /** By leaf, the index of its next symbol. That of the missing leaf is out of bounds. */
   private int[] cursors = new int[FIRST_RUN];
 
   private final IntArrayList runEnds = new IntArrayList();
@@ -69,10 +66,7 @@ final class SymbolDecoder {
     }
     rawColumn.limit = segments.getPosition();
     cursors[MISSING] = -1;
-    for (int symbol = 0; symbol < SYMBOL_COUNT; symbol++) {
-      symbols[symbol] = (byte) symbol;
-      cursors[FIRST_CERTAIN + symbol] = symbol;
-    }
+    Arrays.fill(nodes, MISSING);
   }
 
   /** Returns an upper bound of the number of further symbols. */
@@ -90,9 +84,7 @@ final class SymbolDecoder {
       // A shift uses only the low six bits of its distance.
       node = nodes[(node << 1 >>> (SHIFT_BITS + 1)) + ((int) (context >>> node) & 0xff)];
     }
-    int cursor = cursors[node];
-    cursors[node] = cursor + ((FIRST_RUN - 1 - node) >>> 31);
-    return symbols[cursor] & 0xff;
+    return node < MISSING ? node : symbols[cursors[node]++] & 0xff;
   }
 
   long readNumber(int field, long context) {
@@ -127,7 +119,7 @@ final class SymbolDecoder {
       throw createSegmentError(count + " symbols");
     }
     remainingSymbolCount = count - 1;
-    symbols = Arrays.copyOf(symbols, SYMBOL_COUNT + totalRunLength);
+    symbols = new byte[totalRunLength];
     state = LittleEndian.getLong(bytes, words.position);
     words.position += Long.BYTES;
     readTrees(new BitStream(trees), words);
@@ -151,7 +143,7 @@ final class SymbolDecoder {
     Arrays.fill(groups, 0);
     nodeCount = SYMBOL_COUNT;
     runEnds.clear();
-    symbolCount = SYMBOL_COUNT;
+    symbolCount = 0;
     int field = -1;
     for (int count = readGamma(input, FIELD_COUNT); count > 0; count--) {
       field += readGamma(input, FIELD_COUNT - 1 - field);
@@ -188,7 +180,7 @@ final class SymbolDecoder {
   private int readLeaf(BitStream input, Column words) {
     table.readDistribution(input);
     if (table.size == 1) {
-      return FIRST_CERTAIN + table.symbols[0];
+      return table.symbols[0];
     }
     int leaf = FIRST_RUN + runEnds.size();
     cursors = IntArrays.grow(cursors, leaf + 1);

@@ -14,9 +14,11 @@ import java.util.Arrays;
  */
 final class TextDecoder {
   /** Far above the text of a manual, and it bounds an allocation. */
-  private static final int MAX_TEXT_BYTES = 1 << 29;
+  private static final int MAX_TEXT_BYTES = 1 << 30;
 
+  /** The bytes of prose for each byte of its column. */
   private static final int EXPECTED_RATIO = 5;
+
   private static final int WORD_FLAG = 1 << Byte.SIZE;
   private static final int[] NO_MEMBERS = {};
 
@@ -160,7 +162,7 @@ final class TextDecoder {
         1
             + checkNumber(
                 NumberCode.readValue(input.rawBits, lengthSymbol),
-                (int) Math.min(MAX_TEXT_BYTES, input.getMaxRemainingCount()));
+                (int) Math.min(MAX_TEXT_BYTES - output.position, input.getMaxRemainingCount()));
     output.reserveBytes(length);
     byte[] bytes = output.bytes;
     int start = output.position;
