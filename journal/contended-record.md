@@ -57,6 +57,7 @@ The reads are of the paragraph with 2,695 sides that 150 peers wrote. CPU second
 | Both | `GET /edits` after 1,000 splits and joins | 9.3 to 12.7 s | 3.5 to 3.8 |
 | Skipped edits resolve their parts once, joins count as work, and a page ends at its budget | The history after 1,000 splits and joins | 14.7 s | 1.5, for a shorter page |
 | The same | That paragraph's history page | 9.4 s for 26 versions | 7.6 for 15 |
+| Superseding and ranking read one change of each set of viewers (`ChangeClasses`) | The same; its page of edits | 7.6; 10.6 s | 4.3; 7.6 |
 
 Two builds gave the same texts, conflicts, sides, changes and versions for 60 seeded histories of all shapes, and the same bytes for that page of edits.
 
@@ -71,6 +72,7 @@ A history page estimated its cost from its latest versions, which were the cheap
 - A repeated gap takes 3 bytes, so 120 authors who all prune have 24 to 46 KB of them. Runs of entries would need a list in every caller of the codec.
 - In memory, each stored merge has its own tombstones and sides, though they share their keys.
 - Erasures of marks are never pruned: 4,000 edits with 2% marks left 3,900 to 7,300 tombstones of marks.
-- A merge of 2,400 cells takes about 150 ms, in some 40 passes over their changes, and counts as 40 ms of work. So the event loop keeps merges of up to about 400 ms.
+- A merge of 2,400 cells and 12 heads took about 150 ms before the last change, and counts as 40 ms of work, so the event loop keeps some merges of well over 100 ms.
+  Its profile is flat. The sides of that conflict still take 2 s, or 4 to 5 in a new process: half of it replays the marks of each side with a number.
 - A text that changes during three merges on a worker is still merged on the event loop. Deferring its remote edits meanwhile, as a burst of typing does,
   would end that, but adds lag, and so heads. It was not built.

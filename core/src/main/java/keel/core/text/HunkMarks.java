@@ -5,13 +5,10 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Predicate;
 import keel.core.Mark;
 import keel.core.state.Entry;
@@ -50,7 +47,7 @@ final class HunkMarks {
   private final CellSelection storedCells = new CellSelection(cell -> cell.isStored);
 
   /** By site, the first authored change of the hunk with each set of viewers. */
-  private @Nullable Int2ObjectMap<Map<@Nullable BitSet, Change>> firstChangesBySite;
+  private @Nullable Int2ObjectMap<List<Change>> firstChangesBySite;
 
   HunkMarks(List<Cell> hunk, Heads heads, SiteTable sites) {
     this.hunk = hunk;
@@ -113,7 +110,7 @@ final class HunkMarks {
       firstChangesBySite = findFirstChanges();
     }
     for (Change change :
-        firstChangesBySite.getOrDefault(PackedIds.getSiteIndex(markup.id()), Map.of()).values()) {
+        firstChangesBySite.getOrDefault(PackedIds.getSiteIndex(markup.id()), List.of())) {
       if (change.id() < markup.id() && !branch.hasSeen(change)) {
         return true;
       }
@@ -121,19 +118,30 @@ final class HunkMarks {
     return false;
   }
 
-  private Int2ObjectMap<Map<@Nullable BitSet, Change>> findFirstChanges() {
-    Int2ObjectMap<Map<@Nullable BitSet, Change>> bySite = new Int2ObjectOpenHashMap<>();
-    Set<Change> visited = new HashSet<>();
+  private Int2ObjectMap<List<Change>> findFirstChanges() {
+    Int2ObjectMap<List<Change>> bySite = new Int2ObjectOpenHashMap<>();
     for (Cell cell : hunk) {
       for (Change change : cell.listChanges()) {
-        if (change.isAuthored() && visited.add(change)) {
-          bySite
-              .computeIfAbsent(PackedIds.getSiteIndex(change.id()), _ -> new HashMap<>())
-              .merge(change.seenBy(), change, (a, b) -> a.id() <= b.id() ? a : b);
+        if (change.isAuthored()) {
+          addIfFirst(
+              change,
+              bySite.computeIfAbsent(PackedIds.getSiteIndex(change.id()), _ -> new ArrayList<>(2)));
         }
       }
     }
     return bySite;
+  }
+
+  /** A site has few sets of viewers, as each head has seen a prefix of its changes. */
+  private static void addIfFirst(Change change, List<Change> firstChanges) {
+    for (int index = firstChanges.size() - 1; index >= 0; index--) {
+      Change first = firstChanges.get(index);
+      if (first.isEquivalentTo(change)) {
+        firstChanges.set(index, first.id() <= change.id() ? first : change);
+        return;
+      }
+    }
+    firstChanges.add(change);
   }
 
   /** Returns the marks of {@code branch} that cover a character of {@code cells}. */

@@ -230,11 +230,11 @@ final class SideBuilder {
 
   /** Returns first the authored changes, then those that the fewest sides have, then the latest. */
   private List<Change> rankChanges() {
-
-    return Stream.concat(
-            hunk.markChanges().stream(),
-            cells.stream().flatMap(cell -> cell.listChanges().stream()))
-        .distinct()
+    ChangeClasses latest =
+        new ChangeClasses((kept, next) -> sites.compareIds(next.id(), kept.id()) > 0 ? next : kept);
+    latest.addChanges(hunk.markChanges());
+    cells.forEach(cell -> latest.addChanges(cell.listChanges()));
+    return latest.listChanges().stream()
         .map(change -> new RankedChange(change, change.countViewers(sideHeads)))
         .sorted(
             Comparator.comparing((RankedChange each) -> !each.change.isAuthored())

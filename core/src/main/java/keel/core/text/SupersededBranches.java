@@ -4,10 +4,8 @@ import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import keel.core.Hashes;
@@ -22,7 +20,6 @@ final class SupersededBranches {
   private final List<Cell> hunk;
   private final List<Branch> branches;
   private final List<KnownChange> changes;
-  private final Map<Change, KnownChange> knownChanges = new HashMap<>();
   private final BitSet remaining = new BitSet();
 
   private SupersededBranches(List<Cell> hunk, List<Branch> branches) {
@@ -30,15 +27,10 @@ final class SupersededBranches {
     this.branches = new ArrayList<>(branches);
     remaining.set(0, branches.size());
     // The changes that the same heads have seen share one entry, as no rule tells them apart.
-    Map<Change, KnownChange> byViewers = new HashMap<>();
-    for (Change change : collectChanges(hunk)) {
-      knownChanges.put(
-          change,
-          byViewers.computeIfAbsent(
-              new Change(PackedIds.NONE, change.seenBy(), change.isAuthored()),
-              _ -> new KnownChange(change, findViewers(change))));
-    }
-    changes = List.copyOf(byViewers.values());
+    changes =
+        ChangeClasses.listClasses(hunk).stream()
+            .map(change -> new KnownChange(change, findViewers(change)))
+            .toList();
   }
 
   private BitSet findViewers(Change change) {
@@ -79,11 +71,11 @@ final class SupersededBranches {
     }
     List<KnownChange> authored = changes.stream().filter(each -> each.change.isAuthored()).toList();
     List<Change> authoredChanges = authored.stream().map(KnownChange::change).toList();
+    Set<Change> insertionClasses = new HashSet<>();
+    ChangeClasses.listClasses(hunk.stream().filter(Cell::isPlainInsertion).toList())
+        .forEach(change -> insertionClasses.add(removeId(change)));
     List<KnownChange> insertions =
-        collectChanges(hunk.stream().filter(Cell::isPlainInsertion).toList()).stream()
-            .map(knownChanges::get)
-            .distinct()
-            .toList();
+        changes.stream().filter(each -> insertionClasses.contains(removeId(each.change))).toList();
     // The version is their common base, as after an edit and its undo.
     removeBranches(
         insertions,
@@ -139,10 +131,8 @@ final class SupersededBranches {
     }
   }
 
-  private static Set<Change> collectChanges(List<Cell> cells) {
-    Set<Change> changes = new HashSet<>();
-    cells.forEach(cell -> changes.addAll(cell.listChanges()));
-    return changes;
+  private static Change removeId(Change change) {
+    return new Change(PackedIds.NONE, change.seenBy(), change.isAuthored());
   }
 
   /** The undo of a removal does not revert another author's removal of the same cell. */
