@@ -34,6 +34,29 @@ seemed to have seen the move. Later runs found inserted and then joined or split
 In a chapter of 21,000 nodes, on a busy machine and in CPU time, marking it took 23 ms and the next listing of conflicts 45 ms. Inserts and moves of steps cost the same with and without the mark.
 The listing after a move of one of its 1,000 sections took 45 ms instead of 20 ms, because that changes an entry of the chapter, whose subtree is then walked.
 
-- A row has no `SeenOrder`, so its key tells whether it was positioned. Words that are typed in a paragraph take its concurrent mark without a conflict.
+- A row has no `SeenOrder`, so its key tells whether it was positioned.
 - The undo of a move or deletion inside a node that is marked concurrently is a needless conflict: the withdrawn position is no longer stored.
 - Runs at volume found [more ways in which a split loses a mark](bugs/split-loses-hull-mark-silently.md).
+
+## Typed words
+
+A change record also covers the characters of its subtree. Whether the typist of any other run had seen the mark is the open question.
+
+| Option | Objection |
+| --- | --- |
+| Add the mark to the context of the text head | The next edit replaces that head, so a key in any part of the paragraph closes the conflict. Not built. |
+| The marking edit writes a text head | The same, and reverts and approvals would read a mark as a change of the text. Not built. |
+| An arrival record on the paragraph | The undo of a split returns typed text to a node without one. Not built. |
+| A *typing record* on the text family, once for each site and hash of conditions | Chosen. Where no condition applies, a key writes none. |
+
+The marked node lists a run that no change record covers, and that was typed under another hash (`TypingConditions`). It searches at most 32 nodes:
+to search from the paragraph instead, every edited paragraph would have to be a candidate of the conflict index. So words in a long section still take its mark silently,
+which `TypingConditionTest` has as an expected failure.
+
+A seeded test of authors who see each other's edits found three needless conflicts in the first version: typing in a deleted node, marking a deleted node,
+and a move between equal marks.
+
+## A step that leaves a reused range
+
+A step that is moved to another parent leaves a `conrefend` range with no note. That was left as it is: the reuse then shows exactly the steps that its source shows
+between the two ends, as after a deletion, and the mover saw that source. Printing the step would make the two differ.

@@ -94,6 +94,7 @@ public final class ConditionConflicts {
     if (members.size() > 1) {
       addJoinSides(nodes, members, sides);
     }
+    TypingConditions.addSides(nodes, members.getFirst(), sides);
     return sides;
   }
 
@@ -230,7 +231,7 @@ public final class ConditionConflicts {
     }
   }
 
-  private static void addSides(
+  static void addSides(
       NodeSource nodes,
       Conflict.Action action,
       long arrivalId,

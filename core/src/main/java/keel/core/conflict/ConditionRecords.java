@@ -73,7 +73,7 @@ public final class ConditionRecords {
   }
 
   public static Map<String, String> getConditions(Node node) {
-    if (!node.hasKind(EntryKind.ATTRIBUTE)) {
+    if (!mayHaveCondition(node)) {
       return Map.of();
     }
     Map<String, String> conditions = new TreeMap<>(NodeViews.getAttributes(node));
@@ -81,8 +81,20 @@ public final class ConditionRecords {
     return conditions;
   }
 
+  private static boolean mayHaveCondition(Node node) {
+    for (Entry.Value value : node.<Entry.Value>getList(EntryKind.ATTRIBUTE)) {
+      if (NAMES.contains(value.name())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Returns 0 if {@code path} has no condition. */
   public static int hashConditions(List<Node> path) {
+    if (path.stream().noneMatch(ConditionRecords::mayHaveCondition)) {
+      return 0;
+    }
     return path.stream()
             .flatMap(node -> getConditions(node).entrySet().stream())
             .distinct()

@@ -4,8 +4,10 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import keel.core.DocumentView;
 import keel.core.Id;
 import keel.core.NodeView;
@@ -15,6 +17,7 @@ import keel.core.state.EntryKind;
 import keel.core.state.Inverse;
 import keel.core.state.Node;
 import keel.core.state.NodeSource;
+import keel.core.state.NodeTable;
 import keel.core.table.EntryCopies;
 import keel.core.table.SpanIds;
 import keel.core.table.SpanRows;
@@ -120,10 +123,14 @@ record NarrowedCells(EditContext edit, DocumentView view) {
     return entries;
   }
 
+  /** The undo of a merge removes the attribute by which {@code row} named its span. */
   private List<String> listNamedSpans(Node row) {
-    return row.hasKind(EntryKind.ATTRIBUTE)
-        ? SpanRows.listNamedSpans(view.getNode(edit.sites.unpack(row.id)))
-        : List.of();
+    return Stream.of(row, NodeTable.getBefore(row))
+        .filter(Objects::nonNull)
+        .flatMap(state -> state.getValues(EntryKind.ATTRIBUTE).stream())
+        .map(value -> SpanRows.parseSpanId(value.name()))
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   private boolean isRow(Node node) {

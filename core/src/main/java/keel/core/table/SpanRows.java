@@ -85,18 +85,23 @@ public final class SpanRows {
 
   /** Returns the ids of the spans that the attributes of {@code row} name. */
   public static List<String> listNamedSpans(NodeView row) {
-    List<String> spanIds = new ArrayList<>(0);
-    for (String name : row.attributes().keySet()) {
-      if (name.startsWith(INSERTED_IN) && !name.equals(INSERTED_IN_NONE)) {
-        spanIds.add(name.substring(INSERTED_IN.length()));
-      }
-      for (String prefix : List.of(MERGED, SPANNED_BY)) {
-        if (name.startsWith(prefix) && name.lastIndexOf('-') >= prefix.length()) {
-          spanIds.add(name.substring(prefix.length(), name.lastIndexOf('-')));
-        }
+    return row.attributes().keySet().stream()
+        .map(SpanRows::parseSpanId)
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  /** Returns the id of the span that the row attribute {@code name} names, or null. */
+  public static @Nullable String parseSpanId(String name) {
+    if (name.startsWith(INSERTED_IN) && !name.equals(INSERTED_IN_NONE)) {
+      return name.substring(INSERTED_IN.length());
+    }
+    for (String prefix : List.of(MERGED, SPANNED_BY)) {
+      if (name.startsWith(prefix) && name.lastIndexOf('-') >= prefix.length()) {
+        return name.substring(prefix.length(), name.lastIndexOf('-'));
       }
     }
-    return spanIds;
+    return null;
   }
 
   /** Returns a test for the attribute names by which a row names the span {@code spanId}. */

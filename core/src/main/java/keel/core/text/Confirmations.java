@@ -3,6 +3,7 @@ package keel.core.text;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import keel.core.state.Entry.TextSides;
 import keel.core.state.EntryKind;
@@ -78,6 +79,7 @@ public final class Confirmations {
             .flatMap(cell -> cell.listChanges().stream())
             .filter(change -> change.isAuthored() && !change.isSeenByAny(viewers))
             .findFirst()
+            .or(() -> findUnseenChoice(entry, family, heads, viewers, sites))
             .map(
                 change ->
                     new TextSides(
@@ -93,6 +95,24 @@ public final class Confirmations {
             .ifPresent(opened -> patch.insertedEntries().add(new Patch.Item<>(family.id, opened)));
       }
     }
+  }
+
+  /** Keeping a shown text changes no character, so only its confirmation tells who chose it. */
+  private static Optional<Change> findUnseenChoice(
+      TextSides entry, Node family, Heads heads, BitSet viewers, SiteTable sites) {
+    return family.<TextSides>getList(EntryKind.TEXT_SIDE).stream()
+        .filter(other -> isConfirmation(other) && other.id() == other.winner())
+        .filter(other -> startsBeforeEnd(other, entry, family, sites))
+        .filter(other -> startsBeforeEnd(entry, other, family, sites))
+        .map(other -> heads.getChange(family, other.id()))
+        .filter(choice -> !choice.isSeenByAny(viewers))
+        .findFirst();
+  }
+
+  private static boolean startsBeforeEnd(
+      TextSides first, TextSides second, Node family, SiteTable sites) {
+    return second.upperFamily() != family.id
+        || OrderKeys.compare(first.lower(), second.upper(), sites) < 0;
   }
 
   /** Returns those {@code viewers} that have neither replaced nor hidden the confirmed text. */

@@ -16,6 +16,24 @@ class SideRangeSeedsTest {
   }
 
   @Test
+  void authorsWhoKeepDifferentShownTextsGetAConflict() {
+    assertHistoriesPass(WorkloadType.RESOLUTIONS, ClockMode.LIVE, 91014098);
+  }
+
+  @Test
+  void choiceAmongOverlappingSidesStaysInItsParagraph() {
+    assertHistoriesPass(WorkloadType.MARKS, ClockMode.LIVE, 91004765);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a listed conflict hides two of them",
+      withExceptions = AssertionError.class)
+  void threeLiveTypistsAtOnePointAreAllShown() {
+    assertHistoriesPass(WorkloadType.LIVE_TYPING, ClockMode.LIVE, 91014212);
+  }
+
+  @Test
   void tracedCharactersFormNoNewWordInASide() {
     assertHistoriesPass(WorkloadType.TRACED_CHARACTERS, ClockMode.LIVE, 90000162);
     assertHistoriesPass(WorkloadType.SURROGATE_PAIRS, ClockMode.LIVE, 200032397);

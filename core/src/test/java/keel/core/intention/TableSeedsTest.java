@@ -23,6 +23,12 @@ class TableSeedsTest {
   }
 
   @Test
+  void redoOfAMergeSpreadsNoLaterValue() {
+    assertThat(IntentionChecker.checkHistories(WorkloadType.TABLES, 91018854, 1).failures())
+        .isEmpty();
+  }
+
+  @Test
   void undoneSecondDeletionOfAColumnRevivesNoFirst() {
     assertNoViolation(WorkloadType.SPANS, 70017031);
   }

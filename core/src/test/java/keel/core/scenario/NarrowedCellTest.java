@@ -31,6 +31,7 @@ class NarrowedCellTest {
           setSpans(peer, 1, 1);
           return peer.undoEdit(setSpans(peer, 2, 1));
         }),
+    UNDONE_MERGE_OF_A_FURTHER_ROW(peer -> peer.undoEdit(setSpans(peer, 4, 1))),
     UNDONE_COLUMN_MERGE(peer -> peer.undoEdit(widenCell(peer))),
     ROW_DELETION(peer -> applyPlan(peer, planner -> planner.planDeleteRow(2))),
     PLAIN_ROW_DELETION(peer -> peer.apply(new Operation.Delete(getRow(peer, 3)))),

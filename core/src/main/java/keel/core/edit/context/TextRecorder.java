@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import keel.core.paragraph.FormatOneHead;
 import keel.core.paragraph.JoinPeriods;
@@ -38,6 +39,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TextRecorder {
   public record FormerMarks(Text text, List<Entry.Markup> marks) {}
+
+  /** New characters of {@code family}, the first of which has {@code key}. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  public record Insertion(long family, int[] key) {}
 
   private interface RemovalListener {
     void onRemoval(int[] key, String characters, long copy);
@@ -68,6 +73,7 @@ public final class TextRecorder {
   private final Map<Long, @Nullable TextResolution> resolutionsBeforeMoves = new HashMap<>();
 
   private final Map<Long, Integer> nextGenerations = new HashMap<>();
+  private final List<Insertion> insertions = new ArrayList<>(1);
   private long lastMergeId = PackedIds.NONE;
   private boolean storesMergeAtSplit = true;
 
@@ -260,7 +266,14 @@ public final class TextRecorder {
             test ->
                 family.text.hasRecentId(edit.keys::isOwnSite, KeyFactory.RECENT_KEY_COUNT, test));
     edit.insertText(family.id, key, text, Run.ORIGINAL);
+    insertions.add(new Insertion(family.id, key));
     return new Run(key, text.length(), Run.ORIGINAL_ONLY);
+  }
+
+  /** Reports each result of {@link #insertCharacters} once. */
+  public void drainInsertions(Consumer<Insertion> consumer) {
+    insertions.forEach(consumer);
+    insertions.clear();
   }
 
   /** Inserts a new copy of the characters of {@code text}, under their keys. */

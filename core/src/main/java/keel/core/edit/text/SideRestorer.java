@@ -56,7 +56,6 @@ record SideRestorer(EditContext edit, TextOperations texts) {
   /** Returns by how many characters the paragraph has grown. */
   private int replaceSpan(Span span, HiddenSide side) {
     Revision before = Revision.of(NodeText.of(edit.nodes, edit.nodes.getNode(span.host())));
-    int growth = 0;
     for (Revision.Part part : before.parts()) {
       if (part.offset() <= span.to() && span.from() <= part.getEndOffset()) {
         Node family = edit.nodes.getNode(part.family());
@@ -64,10 +63,11 @@ record SideRestorer(EditContext edit, TextOperations texts) {
         Text restored =
             getKeyRange(family, part, span).slice(side.toText(family.id, edit.sites), edit.sites);
         texts.replaceText(family, shown, restored);
-        growth += restored.length() - shown.length();
       }
     }
-    return growth;
+    // A character that the paragraph has already is not inserted again.
+    return Revision.of(NodeText.of(edit.nodes, edit.nodes.getNode(span.host()))).length()
+        - before.length();
   }
 
   /** Returns the keys of {@code part} between the characters that adjoin {@code span}. */

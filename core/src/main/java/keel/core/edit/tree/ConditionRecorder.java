@@ -1,19 +1,28 @@
 package keel.core.edit.tree;
 
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import keel.core.ArchiveUnavailableException;
 import keel.core.conflict.ConditionConflicts;
 import keel.core.conflict.ConditionRecords;
+import keel.core.conflict.TypingConditions;
 import keel.core.edit.context.BaseVersion;
 import keel.core.edit.context.EditContext;
+import keel.core.edit.context.TextRecorder;
 import keel.core.state.Entry;
+import keel.core.state.EntryKind;
+import keel.core.state.KeyRange;
 import keel.core.state.Node;
 import keel.core.state.NodeSource;
 import keel.core.state.NodeTable;
 import keel.core.state.PackedIds;
+import keel.core.state.Run;
 import keel.core.tree.ChildLists;
 import keel.core.tree.Joins;
 import keel.core.tree.TreeResolver;
@@ -26,18 +35,46 @@ import org.jspecify.annotations.Nullable;
  * @param base what the author saw, or null for the present state
  */
 public record ConditionRecorder(EditContext edit, TreeResolver tree, @Nullable BaseVersion base) {
-  /** Records the nodes whose own conditions have changed. */
+  /** Beyond this many typing records, those of the sites without any character are removed. */
+  private static final int MIN_PRUNED_COUNT = 16;
+
+  /** Records the conditions of the typed text, and the nodes whose own conditions have changed. */
   public void recordChanges() {
+    edit.texts.drainInsertions(this::recordTyping);
     for (Node node : List.copyOf(edit.nodes.getTouchedNodes())) {
       Node former = NodeTable.getBefore(node);
       if (former != null
-          && node.state.isVisible()
           && node.placement.family() != PackedIds.NONE
           && !edit.isNew(node.id)
-          && !ConditionRecords.getConditions(former).equals(ConditionRecords.getConditions(node))) {
+          && !ConditionRecords.getConditions(former).equals(ConditionRecords.getConditions(node))
+          && findHost(node).id == node.id) {
         writeRecord(node, true);
       }
     }
+  }
+
+  private void recordTyping(TextRecorder.Insertion insertion) {
+    Node family = edit.nodes.getNode(insertion.family());
+    long member = KeyRange.findOwner(family, EntryKind.TEXT_BOUNDARY, insertion.key(), edit.sites);
+    int hash;
+    try {
+      hash = TypingConditions.hashConditions(edit.nodes, findHost(edit.nodes.getNode(member)));
+    } catch (ArchiveUnavailableException e) {
+      return; // A deleted ancestor is not fetched yet, which must not refuse the key.
+    }
+    if (TypingConditions.isTypedUnder(family, edit.getFirstId(), hash)) {
+      return;
+    }
+    List<Entry.CrossingContext> earlier = TypingConditions.listRecords(family);
+    if (earlier.size() >= MIN_PRUNED_COUNT) {
+      IntSet typists =
+          IntOpenHashSet.toSet(Arrays.stream(family.text.getRuns()).mapToInt(Run::getSiteIndex));
+      earlier.stream()
+          .filter(record -> !typists.contains(PackedIds.getSiteIndex(record.id())))
+          .forEach(record -> edit.removeEntry(family.id, record.id()));
+    }
+    edit.insertEntry(
+        family.id, TypingConditions.createRecord(edit.createId(), hash, edit.getFirstId()));
   }
 
   /** {@code positioned} has the nodes that were placed, split off, joined or merged back. */
@@ -82,7 +119,8 @@ public record ConditionRecorder(EditContext edit, TreeResolver tree, @Nullable B
     }
     List<Node> formerPath = ConditionRecords.listAncestors(before, former);
     return ConditionRecords.hashConditions(formerPath) != ConditionRecords.hashConditions(path)
-        || (hasOtherNodes(node) && !listChangeIds(formerPath).equals(listChangeIds(path)));
+        || ((hasOtherNodes(node) || hasChange(node))
+            && !listChangeIds(formerPath).equals(listChangeIds(path)));
   }
 
   private void writeRecord(Node node, boolean isChange) {

@@ -16,6 +16,7 @@ import keel.core.conflict.ConditionRecords;
 import keel.core.conflict.Displacement;
 import keel.core.conflict.Regroupings;
 import keel.core.conflict.TextEnds;
+import keel.core.conflict.TypingConditions;
 import keel.core.conflict.UndoneMoves;
 import keel.core.conflict.UnseenCrossings;
 import keel.core.edit.context.ChildKeys;
@@ -502,6 +503,7 @@ record Crossings(EditContext edit) {
     return Arrays.equals(key, Regroupings.WITHDRAWN_KEY)
         || AttributeScopes.isRecordKey(key)
         || ConditionRecords.isRecordKey(key)
+        || TypingConditions.isRecordKey(key)
         || (node.isPart() && Arrays.equals(key, node.getBoundaryKey()))
         || Placements.hasKey(node, key);
   }
