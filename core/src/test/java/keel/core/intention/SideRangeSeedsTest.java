@@ -34,6 +34,14 @@ class SideRangeSeedsTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "the undo of a restore is a new join",
+      withExceptions = AssertionError.class)
+  void undoneSeparationLeavesAConcurrentUndoOfItsJoin() {
+    assertHistoriesPass(WorkloadType.STRUCTURE, ClockMode.LIVE, 91023319);
+  }
+
+  @Test
   void tracedCharactersFormNoNewWordInASide() {
     assertHistoriesPass(WorkloadType.TRACED_CHARACTERS, ClockMode.LIVE, 90000162);
     assertHistoriesPass(WorkloadType.SURROGATE_PAIRS, ClockMode.LIVE, 200032397);
