@@ -9,6 +9,7 @@
 | The splitter deletes the first part. | A deleted node lists that conflict too. | `partThatLacksTheMarkOfItsDeletedSourceIsListed` |
 | A split is redone after its content was marked in another part. | The redo copies what has changed since the undo. | `redoneSplitKeepsALaterMarkOfItsContent` |
 | A step is inserted under a mark, which one author reverts while another splits the step off (seed 8633). | The step is also compared with the changes of the node from which its ancestor was split. | `insertIsListedIfOneAuthorRemovesItsMarkAndAnotherSplitsItOff` |
+| A mark of one part is changed and that undone, during the undo of the split (seed 91023415). | A restored mark keeps the split if the next part has another one. | `splitStaysIfAnUndoRestoresTheMarkOfOnePartDuringItsUndo` |
 
 - **Cost:** One entry for each such part when a split node is marked again.
 - **The checker was wrong once** (seed 91002269): a mark is reverted while the split that had copied it is undone. It now counts that revert as a removal.

@@ -79,7 +79,10 @@ public final class Confirmations {
             .flatMap(cell -> cell.listChanges().stream())
             .filter(change -> change.isAuthored() && !change.isSeenByAny(viewers))
             .findFirst()
-            .or(() -> findUnseenChoice(entry, family, heads, viewers, sites))
+            .or(
+                () ->
+                    findUnseenChoice(entry, family, heads, viewers, sites)
+                        .filter(_ -> hidesConfirmedText(entry, family, cells, sites)))
             .map(
                 change ->
                     new TextSides(
@@ -102,11 +105,18 @@ public final class Confirmations {
       TextSides entry, Node family, Heads heads, BitSet viewers, SiteTable sites) {
     return family.<TextSides>getList(EntryKind.TEXT_SIDE).stream()
         .filter(other -> isConfirmation(other) && other.id() == other.winner())
+        .filter(other -> !other.sides().getFirst().text().equals(entry.sides().getFirst().text()))
         .filter(other -> startsBeforeEnd(other, entry, family, sites))
         .filter(other -> startsBeforeEnd(entry, other, family, sites))
         .map(other -> heads.getChange(family, other.id()))
         .filter(choice -> !choice.isSeenByAny(viewers))
         .findFirst();
+  }
+
+  private static boolean hidesConfirmedText(
+      TextSides entry, Node family, List<Cell> cells, SiteTable sites) {
+    return listCells(entry, family, cells, sites).stream()
+        .anyMatch(cell -> !cell.isShown && isConfirmed(cell, entry));
   }
 
   private static boolean startsBeforeEnd(

@@ -42,6 +42,12 @@ class SideRangeSeedsTest {
   }
 
   @Test
+  @ExpectedToFail(value = "a restored mark keeps the split", withExceptions = AssertionError.class)
+  void undoneRemovalOfAMarkLeavesAConcurrentUndoOfASplit() {
+    assertHistoriesPass(WorkloadType.CONDITIONS, ClockMode.LIVE, 91023765);
+  }
+
+  @Test
   void tracedCharactersFormNoNewWordInASide() {
     assertHistoriesPass(WorkloadType.TRACED_CHARACTERS, ClockMode.LIVE, 90000162);
     assertHistoriesPass(WorkloadType.SURROGATE_PAIRS, ClockMode.LIVE, 200032397);

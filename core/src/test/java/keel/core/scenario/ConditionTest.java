@@ -258,6 +258,19 @@ class ConditionTest {
   }
 
   @Test
+  void splitStaysIfAnUndoRestoresTheMarkOfOnePartDuringItsUndo() {
+    List<Peer> peers = Scenario.createPeers(TREE, 2);
+    Id split = peers.getFirst().splitNode("S", "b", "V");
+    Peer.synchronize(peers);
+    Peer marker = peers.getLast();
+    marker.setAttribute("S", "condition", "H-101");
+    marker.undoEdit(marker.setAttribute("S", "condition", "H-102"));
+    peers.getFirst().undoEdit(split);
+    Peer.synchronize(peers);
+    assertThat(marker.renderTree()).contains("V(");
+  }
+
+  @Test
   void splitStaysIfTheMarkOfOnePartIsRedoneDuringItsUndo() {
     List<Peer> peers = Scenario.createPeers(TREE, 2);
     Id split = peers.getFirst().splitNode("S", "b", "V");

@@ -4,12 +4,15 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.LongPredicate;
 import keel.core.conflict.AttributeScopes;
 import keel.core.conflict.ConditionRecords;
 import keel.core.edit.context.BoundaryCopies;
 import keel.core.edit.context.EditContext;
+import keel.core.paragraph.NodeViews;
+import keel.core.state.Boundaries;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.Inverse;
@@ -238,14 +241,21 @@ public final class ValueOperations {
                         && Retractions.hasLink(each, all) == isLinked
                         && !Retractions.isInEffect(each, all))
             .findFirst();
-    revoked.ifPresent(retraction -> toggleEffect(node, retraction, all));
-    return revoked.isPresent();
+    if (revoked.isEmpty()) {
+      return false;
+    }
+    toggleEffect(node, revoked.get(), all);
+    if (!isLinked) {
+      keepSplitsForRemoval(node, value, edit.getLatestId());
+    }
+    return true;
   }
 
   /** Revokes the latest entries on which the effect of {@code entry} depends. */
   private void toggleEffect(Node node, Entry.Retraction entry, List<Entry.Retraction> all) {
     List<Entry.Retraction> revocations = Retractions.listRevocations(entry, all);
     if (revocations.isEmpty()) {
+      copies.removeCopies(node, entry.id());
       long id = edit.createId();
       boolean hasIdOfLink = id == entry.id() + 1;
       edit.insertEntry(
@@ -283,12 +293,22 @@ public final class ValueOperations {
         value.origin() != PackedIds.NONE
             && PackedIds.getSiteIndex(value.origin()) == PackedIds.getSiteIndex(node.id)
             && !edit.isOwnSite(node.id);
-    if ((value.origin() == PackedIds.NONE || (isOnlyValue && !value.isInitial()))
-        && ConditionRecords.NAMES.contains(value.name())) {
+    if (ConditionRecords.NAMES.contains(value.name())
+        && (value.origin() == PackedIds.NONE
+            || (!value.isInitial() && (isOnlyValue || hasOtherValueInNextPart(node, value))))) {
       copies.copyAll(node, id); // The undo of a split would extend the condition to the next part.
     } else if (!value.isInitial() && !isKnownToSplitter) {
       copies.copyStart(node, id);
     }
+  }
+
+  private boolean hasOtherValueInNextPart(Node node, Entry.Value value) {
+    return Boundaries.KINDS.stream()
+        .map(kind -> copies.findEnd(node, kind))
+        .filter(Objects::nonNull)
+        .map(end -> edit.nodes.findVisibleNode(end.member()))
+        .filter(Objects::nonNull)
+        .anyMatch(part -> !value.value().equals(NodeViews.getAttributes(part).get(value.name())));
   }
 
   /** A revocation leaves only with its retraction, as that would be in effect again. */
@@ -310,9 +330,15 @@ public final class ValueOperations {
     edit.insertEntry(node.id, new Entry.Retraction(id, value.origin()));
     if (isLinked) {
       edit.insertEntry(node.id, new Entry.Retraction(edit.createId(), id));
-    } else if (ConditionRecords.NAMES.contains(value.name())
-        && !edit.isByUndoingAuthor(value.id())) {
-      copies.copyAll(node, id);
+    } else {
+      keepSplitsForRemoval(node, value, id);
+    }
+  }
+
+  /** The undo of a split would extend the removal of a condition to the next part. */
+  private void keepSplitsForRemoval(Node node, Entry.Value value, long retractionId) {
+    if (ConditionRecords.NAMES.contains(value.name()) && !edit.isByUndoingAuthor(value.id())) {
+      copies.copyAll(node, retractionId);
     }
   }
 
