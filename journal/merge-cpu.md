@@ -88,3 +88,6 @@ The guess was that objects for small nodes are the limit. The control shows that
 - **Repetition between parts.** Seven compositions rewrite 52% more records than one. Parts that divide a backlog by node, not by time, would avoid that.
 - **Entries that only grow.** On the aged manual a decoded record has 15 entries instead of 3. Of those, 21% are tombstones, 19% copies of boundaries, 17% crossings and
   14% targets. Only a merge rule that prunes them would bound the cost of a much edited section.
+
+Decoding the waiting compositions while an earlier batch is applied was considered, and not built. It saves no CPU time, and on 150 machines at `beaa547e7`
+a laptop's threads already waited 16 s for a core while they ran for 13.8 s. Its merge workers used 7.8 s there, against 9.5 s at `a9d68c18`, with all changes between the two.
