@@ -69,6 +69,26 @@ In virtual time, unless stated. `SlowPeerTest`, `SitesTest` and `CompositionTest
 | Two sites of 20 peers with 1,000 site ids; the later site, without its slow peers | 4.7 s | 2.8 s |
 | Allocation in 2 s of live edits during a merge, at 16,000 sites against 1,000 | 14 times | under 1.5 times |
 
+## On 150 machines
+
+One heavy heal of `beaa547e7`, which also has the new coding and a faster merge. Its backlog was 1,251,000 edits instead of 1,300,000.
+
+| | `a9d68c18` | `beaa547e7` |
+| --- | --- | --- |
+| State to a laptop | about 10.9 MB in 109 compositions | about 7.4 MB in 35 |
+| The last laptop's merge workers, against the mean | 14.8 against 9.5 s | 10.6 against 7.8 s |
+| The median desk: compositions; time in merges | 104; 4.8 s | 47; 3.5 s |
+| Half of the laptops; the last one | 16.6; 35.7 s | 12.2; 22.5 s |
+
+The last laptop had all bytes after 6.8 s and then merged without a pause; its host took 46% of its time. So CPU time is now the limit.
+
+Some laptops still began slowly. That test network gives each *sending* machine an equal share, and laptops whose parents shared a machine got a median of 1.3 MB in the first 3 s, against 3.0 MB.
+Looking for another cause showed one that those traces do not have: a desk opened subflows to a laptop whose link was long only by the queue, and that laptop then took most of the Wi-Fi.
+Both ends must now agree on subflows. The least share of three simulated laptops rose from 25 to 80% of the mean in the worst seed.
+Ignoring that a lasting queue raises the least round trip changed nothing there, and was removed.
+
+An upload of 32 KB took up to 1.1 s, since its second credit waited behind the download. A near child's first credit is now 64 KB; that was not measured on machines.
+
 ## What remains
 
 - **A ship** healed 10,000 against 30,000 edits in 17 s, on an overloaded machine. Its trace has no fixed wait. The link takes 3 round trips to open and the subflows 3 more,

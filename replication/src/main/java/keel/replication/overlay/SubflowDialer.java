@@ -56,7 +56,10 @@ public final class SubflowDialer {
     }
   }
 
-  /** The queue of a busy Wi-Fi makes all links of a laptop long, and handshakes would add to it. */
+  /**
+   * The queue of a busy Wi-Fi makes all links of a laptop long. Subflows would fill that queue, and
+   * starve the other laptops, so both ends must agree.
+   */
   private boolean isDistant(Connection primary) {
     return primary.roundTrip.getMinMillis() >= MAX_QUEUE_MILLIS
         || context.neighbors.stream().anyMatch(other -> !other.isFar());
@@ -78,7 +81,9 @@ public final class SubflowDialer {
     for (Connection primary : context.neighbors) {
       if (primary.instanceId == instanceId
           && primary.number == number
-          && (isAccepted ? primary.dialed == null : primary == subflow.primary)
+          && (isAccepted
+              ? primary.dialed == null && isDistant(primary)
+              : primary == subflow.primary)
           && primary.getState() == State.ESTABLISHED
           && primary.link.getDeviceKey() == subflow.link.getDeviceKey()) {
         if (isAccepted) {

@@ -11,6 +11,7 @@ import keel.core.Edit;
 import keel.simulator.network.AccessLink;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** In a heal, a slow peer must get no more work than a fast one, and must delay no other peer. */
@@ -82,11 +83,11 @@ class SlowPeerTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3})
-  void laptopsThatReturnFirstKeepTheirShareOfTheWifi(long seed) {
-    SimulatedCluster cluster = new SimulatedCluster(seed, 30);
-    List<SimulatedPeer> laptops = cluster.peers.subList(20, 30);
-    AccessLink wifi = new AccessLink(300.0 * laptops.size() / 45, 10);
+  @CsvSource({"1, 10", "2, 10", "3, 10", "1, 3", "2, 3", "3, 3"})
+  void laptopsThatReturnFirstKeepTheirShareOfTheWifi(long seed, int laptopCount) {
+    SimulatedCluster cluster = new SimulatedCluster(seed, 3 * laptopCount);
+    List<SimulatedPeer> laptops = cluster.peers.subList(2 * laptopCount, 3 * laptopCount);
+    AccessLink wifi = new AccessLink(300.0 * laptopCount / 45, 10);
     wifi.isolatesClients = true;
     cluster.moveBehind(wifi, laptops);
     for (SimulatedPeer laptop : laptops) {
