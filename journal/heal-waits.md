@@ -82,7 +82,10 @@ One heavy heal of `beaa547e7`, which also has the new coding and a faster merge.
 
 The last laptop had all bytes after 6.8 s and then merged without a pause; its host took 46% of its time. So CPU time is now the limit.
 
-Some laptops still began slowly. That test network gives each *sending* machine an equal share, and laptops whose parents shared a machine got a median of 1.3 MB in the first 3 s, against 3.0 MB.
+The ordinary shift took 4.6, 3.8 and 3.0 s, against 6.8, 4.3 and 3.2 s, so **its target of 2 s is missed**. A laptop got 1.0 to 1.3 MB in 14 to 18 compositions.
+The last ones merged for 2.5 to 4.5 s, and so were limited by CPU time too. A few waited up to a second for a slow parent to compose.
+
+Some laptops still began the heavy shift slowly. That test network gives each *sending* machine an equal share, and laptops whose parents shared a machine got a median of 1.3 MB in the first 3 s, against 3.0 MB.
 Looking for another cause showed one that those traces do not have: a desk opened subflows to a laptop whose link was long only by the queue, and that laptop then took most of the Wi-Fi.
 Both ends must now agree on subflows. The least share of three simulated laptops rose from 25 to 80% of the mean in the worst seed.
 Ignoring that a lasting queue raises the least round trip changed nothing there, and was removed.
@@ -93,6 +96,8 @@ An upload of 32 KB took up to 1.1 s, since its second credit waited behind the d
 
 - **A ship** healed 10,000 against 30,000 edits in 17 s, on an overloaded machine. Its trace has no fixed wait. The link takes 3 round trips to open and the subflows 3 more,
   and with 2% loss 384 KB then took 12 s.
+- Two sites of 500 peers were not measured again.
+- A laptop that changes its parent early may upload its backlog twice, the second time with a few more edits. Peers that lack those then merge that composition whole.
 - A run of downloaded edits in the queue still divides a batch.
 - A laptop whose first link leads to another laptop uploads through that one, up to a second later than the others.
 - A link that opens under a queue of more than 30 ms counts as far until the queue has drained.
