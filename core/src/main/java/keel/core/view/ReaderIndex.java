@@ -1,6 +1,7 @@
 package keel.core.view;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -35,8 +36,11 @@ final class ReaderIndex {
   /** The searches whose encoded pairs no longer count. */
   private LongSet removedSearches = new LongOpenHashSet(0);
 
-  private IdMultimap addedPairs = new IdMultimap();
-  private int addedPairCount;
+  // The added pairs are linked lists in arrays, so that a collection has no objects to copy. A link
+  // is an index plus 1, or 0 at the end.
+  private Long2IntOpenHashMap linksByRead = new Long2IntOpenHashMap(0);
+  private LongArrayList addedSearches = new LongArrayList(0);
+  private IntArrayList nextLinks = new IntArrayList(0);
 
   /** {@code encoded} is a result of {@link #encodePairs}. */
   ReaderIndex(byte[] encoded) {
@@ -47,11 +51,11 @@ final class ReaderIndex {
     for (long read : reads) {
       // Any other change of a node repeats its own search anyway.
       if (NodeAspects.isChildList(read) || NodeAspects.getNodeId(read) != search) {
-        addedPairs.addValue(read, search);
-        addedPairCount++;
+        addedSearches.add(search);
+        nextLinks.add(linksByRead.put(read, addedSearches.size()));
       }
     }
-    if (addedPairCount + removedSearches.size()
+    if (addedSearches.size() + removedSearches.size()
         >= Math.max(MIN_COMPACTED_PAIR_COUNT, encoded.length / ENCODED_BYTES_PER_ADDED_PAIR)) {
       var _ = encodePairs();
     }
@@ -66,7 +70,7 @@ final class ReaderIndex {
 
   /** Reports the searches that have read {@code read}. The caller must remove each. */
   void takeSearches(long read, LongConsumer consumer) {
-    addedPairs.removeKey(read).forEach(consumer);
+    readAddedSearches(linksByRead.remove(read), consumer);
     int found = Arrays.binarySearch(blockReads.elements(), 0, blockReads.size(), read);
     int block = found >= 0 ? found : ~found - 1;
     if (block < 0) {
@@ -88,8 +92,9 @@ final class ReaderIndex {
 
   /** Moves all pairs to the array, and returns that. The caller must not modify it. */
   byte[] encodePairs() {
-    long[] addedReads = addedPairs.listSortedKeys();
-    ByteWriter output = new ByteWriter(encoded.length + 5 * addedPairCount + 16);
+    long[] addedReads =
+        SortedIds.sortDistinct(linksByRead.keySet().toLongArray(), linksByRead.size());
+    ByteWriter output = new ByteWriter(encoded.length + 5 * addedSearches.size() + 16);
     ByteWriter distances = new ByteWriter(64);
     LongArrayList searches = new LongArrayList();
     LongConsumer collector = searches::add;
@@ -105,7 +110,7 @@ final class ReaderIndex {
         encodedRead = readNextRead(input, read);
       }
       if (index < addedReads.length && read == addedReads[index]) {
-        searches.addAll(addedPairs.getValues(addedReads[index++]));
+        readAddedSearches(linksByRead.get(addedReads[index++]), collector);
         LongArrays.unstableSort(searches.elements(), 0, searches.size());
       }
       if (!searches.isEmpty()) {
@@ -119,6 +124,12 @@ final class ReaderIndex {
     }
     setEncodedPairs(output.toByteArray());
     return encoded;
+  }
+
+  private void readAddedSearches(int firstLink, LongConsumer consumer) {
+    for (int link = firstLink; link != 0; link = nextLinks.getInt(link - 1)) {
+      consumer.accept(addedSearches.getLong(link - 1));
+    }
   }
 
   private static long readNextRead(ByteReader input, long previousRead) {
@@ -149,8 +160,9 @@ final class ReaderIndex {
   private void setEncodedPairs(byte[] pairs) {
     encoded = pairs;
     removedSearches = new LongOpenHashSet(0);
-    addedPairs = new IdMultimap();
-    addedPairCount = 0;
+    linksByRead = new Long2IntOpenHashMap(0);
+    addedSearches = new LongArrayList(0);
+    nextLinks = new IntArrayList(0);
     blockReads.clear();
     blockOffsets.clear();
     ByteReader input = new ByteReader(pairs);
