@@ -16,6 +16,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import keel.core.ArchiveUnavailableException;
 import keel.core.Difference;
@@ -29,8 +31,10 @@ import keel.core.NodeContent;
 import keel.core.Operation;
 import keel.core.Position;
 import keel.core.Version;
+import keel.core.codec.Composer;
 import keel.core.document.Document;
 import keel.simulateddisk.MemoryDisk;
+import keel.storage.composition.CompositionCodec;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -48,6 +52,39 @@ class CompositionTest {
 
     assertThat(catchUp(origin, laptop)).singleElement().isInstanceOf(Difference.Edits.class);
     assertThat(laptop.listHistoryGaps()).isEmpty();
+  }
+
+  @Test
+  void longCatchUpKeepsBoundedRecordsOnTheHeap() {
+    List<Integer> maxChangedCounts = new ArrayList<>();
+    for (int editCount : List.of(600, 2400)) {
+      Replica source = Fixtures.createAndOpen(runtime, new MemoryDisk());
+      MemoryDisk disk = new MemoryDisk();
+      runtime.await(joinWithHistory(source, disk).close());
+      Replica laptop =
+          Fixtures.openDirectory(disk)
+              .open(
+                  runtime.createEnvironment(
+                      new CheckpointPolicy(8000, 1 << 20, 8000, 20_000, 4000)));
+      List<CompletableFuture<Void>> merges = new ArrayList<>();
+      saveInserts(runtime, source, editCount);
+      Fixtures.readMissing(runtime, source, laptop.getSendableVersion()).stream()
+          .gather(Gatherers.windowFixed(20))
+          .map(edits -> CompositionCodec.compress(Composer.composeEdits(edits)).bytes())
+          .forEach(bytes -> merges.add(laptop.mergeComposition(bytes)));
+      // Its first step is queued behind all merges.
+      CompletableFuture<Void> checkpoint = laptop.writeCheckpoint();
+      int maxChangedCount = 0;
+      while (runtime.runTask()) {
+        maxChangedCount = Math.max(maxChangedCount, laptop.getDocument().getChangedNodeCount());
+      }
+      assertThat(merges).allMatch(merge -> merge.state() == Future.State.SUCCESS);
+      assertThat(checkpoint).isCompleted();
+      assertSameState(laptop, source);
+      assertSameState(Fixtures.open(runtime, disk.copyAfterKill()), source);
+      maxChangedCounts.add(maxChangedCount);
+    }
+    assertThat(maxChangedCounts.getLast()).isLessThan(2 * maxChangedCounts.getFirst());
   }
 
   @Test

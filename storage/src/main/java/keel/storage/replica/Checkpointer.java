@@ -185,6 +185,19 @@ final class Checkpointer {
         .exceptionally(this::reportFailure);
   }
 
+  /**
+   * Writes a checkpoint unless an earlier job leaves at most {@code maxLogBytes}. It does not fail,
+   * as a merge must also proceed without one.
+   */
+  CompletableFuture<Void> writeUrgentCheckpoint(long maxLogBytes) {
+    return enqueueJob(
+            () ->
+                logBytes > maxLogBytes && !schedule.isBackingOff()
+                    ? checkpointIfChanged(Long.MAX_VALUE)
+                    : CompletableFuture.<Void>completedFuture(null))
+        .exceptionally(this::reportFailure);
+  }
+
   /** The body of a job. */
   CompletableFuture<Void> checkpointAndArchive() {
     return checkpointIfChanged(Long.MAX_VALUE).thenCompose(_ -> archiveLogs());

@@ -128,6 +128,22 @@ final class CompositionAppender {
     if (first.isMerged) {
       return CompletableFuture.completedFuture(null);
     }
+    Checkpointer checkpointer = replica.getCheckpointer();
+    // The checkpoint of a long catch-up would otherwise queue behind all of its merges.
+    return checkpointer.getLogBytes() > getMaxMergedBytes() / 2
+            && replica.getDocument().isComplete()
+        ? replica
+            .getForks()
+            .yieldToSteps(() -> checkpointer.writeUrgentCheckpoint(getMaxMergedBytes() / 2))
+            .thenCompose(_ -> mergeNextBatch(first))
+        : mergeNextBatch(first);
+  }
+
+  private long getMaxMergedBytes() {
+    return environment.checkpointPolicy().maxMergedBytes();
+  }
+
+  private CompletableFuture<Void> mergeNextBatch(Request first) {
     List<Request> batch = selectBatch(first);
     return mergeBatch(batch)
         .exceptionallyCompose(
@@ -143,11 +159,13 @@ final class CompositionAppender {
   private List<Request> selectBatch(Request first) {
     List<Request> batch = new ArrayList<>();
     long byteCount = 0;
+    long maxBytes =
+        Math.min(MAX_BATCH_BYTES, getMaxMergedBytes() - replica.getCheckpointer().getLogBytes());
     for (Request request = first;
         request != null && request.canShareFork() && batch.size() < MAX_BATCH_COUNT;
         request = request.next) {
       byteCount += request.bytes.length;
-      if (byteCount > MAX_BATCH_BYTES) {
+      if (byteCount > maxBytes) {
         break;
       }
       batch.add(request);
