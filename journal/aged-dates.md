@@ -43,3 +43,8 @@ With 200,000 sites, nearly half of the 1.8 s went into sorting the stored states
 - A date of N days ago replays up to about N days of edits, at 6 s for each day of 200,000.
 - A date from before the periodic states, as on a peer that has just joined, still replays from the nearest release or the creation.
 - The four states take up to about 800 MB after 10,000,000 edits, by estimate.
+
+## Replaying through compositions gains nothing
+
+A replay of 2,000,000 edits from the creation took 65 s of CPU time in batches of 32 KB, and 60 s when every 16 MB were composed and merged on a fork (one run each, at a load average of 100 on 32 cores).
+Reading the edits is 1 s of that. Composing took a quarter of the process's time, and what it spared the merge went there. So an old date stays linear in the history.

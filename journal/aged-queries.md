@@ -48,3 +48,8 @@ was arrays of numbers, probably the site tables of the open states.
 - A search decompresses and scans the whole memory area on one thread. Only a stored index of words would make it independent of the age.
 - Changes and reverts of thousands of nodes read most blocks of the edit archive, since their histories are spread over all of it.
 - Half of the rest is decoding the records of sections, which keep entries of past moves and splits.
+- The first page of `GET /conflicts/groups` ranks all conflicts by their edits. For 13,140 conflicts that reads most of the archive: 6.9 s of CPU time, and 4.1 s since each edit is compared only with the ids of its block.
+- An XML or HTML export counts the deleted children of each retained node, for which it loads every deleted node of that node's family. That is half of its 24 s of CPU time.
+- An export with `scope=all` has 320 MB, and takes 68 s of CPU time in a heap of 256 MB. Half of it loads deleted siblings for their order.
+
+The last three are single runs after 10,000,000 edits, at load averages of 70 to 100.

@@ -83,3 +83,13 @@ the target. It was rejected on paper.
 - Until then it could not merge an absent member's edits, list conflicts, or pass on its own edits.
 - The deferred 7 MB take 0.06 s at 1 Gbit/s. A joiner should fetch them at once, and its traffic until the first
   edit would be as it is now.
+
+## A join without the memory area
+
+After 10,000,000 edits, a join moves 185 MB, which need 30 s at 50 Mbit/s. So its 34 s are within 15% of the limit for those bytes, and only sending less helps.
+The joiner's tables have 90 MB of uncompressed live records and 244 MB of compressed deleted ones. Editing before the latter arrive was not built:
+
+- A remote edit can name any deleted node, so every merge would have to stop, fetch a record and start again. Until then its successors wait too.
+- 13 handlers in `core` still substitute a value for a record that is not fetched. Such guesses once gave one version two states.
+- The conflict list needs deleted nodes: 11,016 of that manual's 13,140 conflicts are edits of one.
+- A joiner whose source is lost would hold an incomplete manual, which only a promise of other peers to keep the rest makes safe. The protocol has none.

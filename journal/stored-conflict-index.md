@@ -45,6 +45,6 @@ A count cannot be had without them, as only the merge tells whether two changes 
 So the work was moved out of the heal instead:
 
 - A count of over 20,000 changes waits until no catch-up has been seen for 3 s. Before, it started in any gap between two compositions, and could not be stopped.
-- It stops when a catch-up begins, and keeps its finished searches.
+- Any count that need not be exact stops within 100 ms when a catch-up begins, and keeps its finished searches.
 - The editor gets the previous count after a second.
 - The log of changes holds twice as many, so that a heavy shift on an aged manual does not cause a full search.

@@ -277,6 +277,9 @@ class ReviewApiTest {
       assertThat(first.sendGet("/conflicts?" + filter.getKey()).getJson().get("items"))
           .hasSize(filter.getValue());
     }
+    PeerFixture.waitUntil(
+        "a current count",
+        () -> !first.sendGet("/conflicts/count").getJson().get("isStale").asBoolean());
     assertThat(first.sendGet("/conflicts/count?exact=true").getJson().get("count").asInt())
         .isEqualTo(5);
   }

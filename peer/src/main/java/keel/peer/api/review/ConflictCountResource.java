@@ -1,6 +1,7 @@
 package keel.peer.api.review;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -25,6 +26,9 @@ final class ConflictCountResource implements Handler, NetworkControl.Listener {
   /** A longer count continues after the reply, unless that must be exact. */
   private static final int REPLY_TIMEOUT_MILLIS = 1000;
 
+  /** A running count leaves its core to a catch-up within about this time. */
+  private static final int POLL_INTERVAL_MILLIS = 100;
+
   private record Count(int value, long versionDigest, boolean isComplete) {}
 
   private final ApiContext context;
@@ -45,7 +49,7 @@ final class ConflictCountResource implements Handler, NetworkControl.Listener {
       exchange.sendJsonWhenDone(startCount(() -> false), this::encodeResult);
     } else if (runningCount == 0
         && schedule.isDue(isCatchingUp(), countWork(), System.nanoTime())) {
-      CompletableFuture<@Nullable Count> reply = startCount(schedule::isSuspended).copy();
+      CompletableFuture<@Nullable Count> reply = startSuspendableCount().copy();
       var _ =
           exchange
               .getEventLoop()
@@ -64,11 +68,26 @@ final class ConflictCountResource implements Handler, NetworkControl.Listener {
         && context.replica().hasMemoryArea()
         && schedule.isBackgroundCountDue(work, System.nanoTime())) {
       try {
-        var _ = startCount(schedule::isSuspended);
+        var _ = startSuspendableCount();
       } catch (RejectedExecutionException ignored) {
         // The next call tries again.
       }
     }
+  }
+
+  private CompletableFuture<@Nullable Count> startSuspendableCount() {
+    schedule.recordStatus(isCatchingUp(), countWork());
+    CompletableFuture<@Nullable Count> count = startCount(schedule::isSuspended);
+    Future<?> polling =
+        context
+            .events()
+            .getEventLoop()
+            .scheduleWithFixedDelay(
+                () -> schedule.recordStatus(isCatchingUp(), countWork()),
+                POLL_INTERVAL_MILLIS,
+                POLL_INTERVAL_MILLIS,
+                TimeUnit.MILLISECONDS);
+    return count.whenComplete((_, _) -> polling.cancel(false));
   }
 
   /** The result is null if the count was cancelled. */

@@ -29,10 +29,16 @@ final class CountSchedule {
 
   /** Call it once a second. */
   void recordSecond(boolean isCatchingUp, long work) {
-    quietSeconds = isCatchingUp ? 0 : Math.min(quietSeconds + 1, BACKGROUND_INTERVAL_SECONDS);
+    quietSeconds = Math.min(quietSeconds + 1, BACKGROUND_INTERVAL_SECONDS);
     secondsSinceCount = Math.min(secondsSinceCount + 1, BACKGROUND_INTERVAL_SECONDS);
     deferredSeconds = work < LARGE_WORK ? 0 : Math.min(deferredSeconds + 1, MAX_DEFERRAL_SECONDS);
-    isSuspended = isDeferred(work);
+    recordStatus(isCatchingUp, work);
+  }
+
+  /** Call it before a count starts, and often while it runs. */
+  void recordStatus(boolean isCatchingUp, long work) {
+    quietSeconds = isCatchingUp ? 0 : quietSeconds;
+    isSuspended = (isCatchingUp && deferredSeconds < MAX_DEFERRAL_SECONDS) || isDeferred(work);
   }
 
   void recordCount(long startNanos, long endNanos) {

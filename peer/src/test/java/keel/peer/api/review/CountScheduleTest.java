@@ -24,6 +24,14 @@ class CountScheduleTest {
   }
 
   @Test
+  void smallCountStopsOnlyDuringCatchUp() {
+    schedule.recordStatus(true, 100);
+    assertThat(schedule.isSuspended()).isTrue();
+    schedule.recordStatus(false, 100);
+    assertThat(schedule.isSuspended()).isFalse();
+  }
+
+  @Test
   void repeatedCatchUpsDoNotDeferCountForever() {
     for (int second = 0; second < 120; second++) {
       schedule.recordSecond(second % 2 == 0, SHIFT_WORK);
