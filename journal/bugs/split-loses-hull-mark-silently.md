@@ -10,6 +10,7 @@
 | A split is redone after its content was marked in another part. | The redo copies what has changed since the undo. | `redoneSplitKeepsALaterMarkOfItsContent` |
 | A step is inserted under a mark, which one author reverts while another splits the step off (seed 8633). | The step is also compared with the changes of the node from which its ancestor was split. | `insertIsListedIfOneAuthorRemovesItsMarkAndAnotherSplitsItOff` |
 | A mark of one part is changed and that undone, during the undo of the split (seed 91023415). | A restored mark keeps the split if the next part has another one. | `splitStaysIfAnUndoRestoresTheMarkOfOnePartDuringItsUndo` |
+| A joined paragraph is marked, separated and joined again, while a colleague splits its second text (seed 92004061). | The copy of the mark gets a scope. Without the second join, both paragraphs now list that part. | `concurrentPartOfATextThatWasMarkedWhileJoinedIsListed` |
 
 - **Cost:** One entry for each such part when a split node is marked again.
 - **The checker was wrong once** (seed 91002269): a mark is reverted while the split that had copied it is undone. It now counts that revert as a removal.

@@ -48,6 +48,12 @@ class SideRangeSeedsTest {
   }
 
   @Test
+  @ExpectedToFail(value = "a concurrent removal wins", withExceptions = AssertionError.class)
+  void newContentKeepsARestoredMark() {
+    assertHistoriesPass(WorkloadType.CONDITIONS, ClockMode.LIVE, 92005254, 92004363, 92005573);
+  }
+
+  @Test
   void tracedCharactersFormNoNewWordInASide() {
     assertHistoriesPass(WorkloadType.TRACED_CHARACTERS, ClockMode.LIVE, 90000162);
     assertHistoriesPass(WorkloadType.SURROGATE_PAIRS, ClockMode.LIVE, 200032397);

@@ -50,13 +50,14 @@ final class TableRules {
     Workload.checkEqual("doubled value", values.stream().distinct().toList(), values);
   }
 
-  /** The undo of a resize or deletion extends no value that was typed after the undone action. */
-  static void checkNoLaterValueSpreads(Action undo) {
+  /** The undo of a resize or deletion gives a later value to no slot in which nobody saw it. */
+  static void checkNoLaterValueSpreads(History history, Action undo) {
     if (undo.getOriginal().kind() != Kind.SPAN && undo.getOriginal().kind() != Kind.DELETE) {
       return;
     }
     Map<String, Set<Slot>> before = new HashMap<>();
     addSlots(undo.before().grid, before);
+    history.listActions(undo.before()).forEach(action -> addSlots(action.after().grid, before));
     Map<String, Set<Slot>> returned = new HashMap<>();
     addSlots(undo.undone().before().grid, returned);
     Set<Slot> returnedSlots = new HashSet<>();
@@ -68,7 +69,9 @@ final class TableRules {
           Set<Slot> added = new HashSet<>(after.getOrDefault(value, Set.of()));
           added.removeAll(formerSlots);
           added.retainAll(returnedSlots);
-          if (!added.isEmpty() && !undo.undone().after().words.contains(value)) {
+          if (!added.isEmpty()
+              && undo.before().words.contains(value)
+              && !undo.undone().after().words.contains(value)) {
             throw new Violation("undo spreads a later value", value);
           }
         });

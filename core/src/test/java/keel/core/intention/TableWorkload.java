@@ -177,7 +177,7 @@ class TableWorkload extends Workload {
 
   @Override
   void checkUndo(Action undo) {
-    TableRules.checkNoLaterValueSpreads(undo);
+    TableRules.checkNoLaterValueSpreads(history, undo);
   }
 
   void checkDuplicates(Stream<Grid.Cell> cells) {

@@ -271,6 +271,20 @@ class ConditionTest {
   }
 
   @Test
+  void concurrentPartOfATextThatWasMarkedWhileJoinedIsListed() {
+    Scenario.parseTree(TREE)
+        .editOffline(peer -> peer.splitText("b", "Close", "t"))
+        .editOffline(
+            peer -> {
+              Id join = peer.joinText("b", "a");
+              peer.setAttribute("a", "condition", "H-101");
+              peer.undoEdit(join);
+              peer.joinText("b", "a");
+            })
+        .assertConflicts("concurrent_split:b");
+  }
+
+  @Test
   void splitStaysIfTheMarkOfOnePartIsRedoneDuringItsUndo() {
     List<Peer> peers = Scenario.createPeers(TREE, 2);
     Id split = peers.getFirst().splitNode("S", "b", "V");

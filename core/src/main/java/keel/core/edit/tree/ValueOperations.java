@@ -209,7 +209,7 @@ public final class ValueOperations {
     insertScope(node, name, seenIds);
   }
 
-  private void insertScope(Node node, String name, LongList seenIds) {
+  void insertScope(Node node, String name, LongList seenIds) {
     seenIds.removeIf((long id) -> !edit.isKnownToAuthor(id));
     edit.insertEntry(node.id, AttributeScopes.createScope(edit.createId(), name, seenIds));
   }
