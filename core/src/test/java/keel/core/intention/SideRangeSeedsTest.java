@@ -54,6 +54,12 @@ class SideRangeSeedsTest {
   }
 
   @Test
+  @ExpectedToFail(value = "the paragraphs are not adjacent", withExceptions = AssertionError.class)
+  void separationFromAMovedHostIsUndone() {
+    assertHistoriesPass(WorkloadType.NESTING, ClockMode.LIVE, 92004699);
+  }
+
+  @Test
   void tracedCharactersFormNoNewWordInASide() {
     assertHistoriesPass(WorkloadType.TRACED_CHARACTERS, ClockMode.LIVE, 90000162);
     assertHistoriesPass(WorkloadType.SURROGATE_PAIRS, ClockMode.LIVE, 200032397);
