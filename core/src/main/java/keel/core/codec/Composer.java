@@ -78,7 +78,7 @@ public final class Composer {
   /** As {@link #encode()}, with about {@code blockSize} nodes and steps in each block. */
   public EncodedComposition encode(int blockSize) {
     CompositionEncoder encoder = new CompositionEncoder(sites, ranges.values());
-    encoder.addBlocks(steps.listNetSteps(), blockSize);
+    encoder.addBlocks(steps, blockSize);
     if (!compositions.isEmpty()) {
       encoder = combineBlocks(encoder.finish(editCount, clock, List.of()), blockSize);
     }

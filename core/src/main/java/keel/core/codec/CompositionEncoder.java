@@ -1,20 +1,30 @@
 package keel.core.codec;
 
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
 import java.util.Collection;
 import java.util.List;
 import keel.core.ByteWriter;
 import keel.core.KeyedRequest;
 import keel.core.composition.CounterRange;
 import keel.core.composition.NodeDelta;
+import keel.core.composition.StepComposer;
+import keel.core.state.Entry;
 import keel.core.state.SiteTable;
 import keel.core.state.SymbolTable;
 
 /** Writes one {@link EncodedComposition}: its header and its blocks. Used by one thread. */
 public final class CompositionEncoder {
+  private static final int MAX_BATCH_SIZE = 32;
+
   private final SiteTable sites;
   private final StepEncoder steps;
   private int blockCount;
   private int openBlockSize;
+
+  /** Keeps the compiler from removing the reads of {@link #prefetchDeltas}. */
+  @SuppressWarnings("UnusedVariable")
+  private long prefetchedSum;
 
   /** Starts the composition of the edits in {@code editRanges}. */
   public CompositionEncoder(SiteTable sites, Collection<CounterRange> editRanges) {
@@ -22,24 +32,51 @@ public final class CompositionEncoder {
     steps = new StepEncoder(editRanges);
   }
 
-  /** Adds {@code deltas}, which ascend, in blocks of about {@code blockSize} nodes and steps. */
-  void addBlocks(List<NodeDelta> deltas, int blockSize) {
-    BlockOrder nodes = new BlockOrder(deltas.size());
-    for (NodeDelta delta : deltas) {
-      int slot = nodes.addNode(delta.node);
-      if (delta.creation != null) {
-        nodes.addCreation(slot, delta.creation.initial().family());
-      }
-    }
+  /**
+   * Adds the net steps of {@code composer}, in blocks of about {@code blockSize} nodes and steps.
+   * Each delta is visited once, as few of them fit in the processor's cache.
+   */
+  void addBlocks(StepComposer composer, int blockSize) {
+    Long2ObjectMap<NodeDelta> deltasByNode = composer.getDeltasByNode();
+    BlockOrder nodes = new BlockOrder(deltasByNode.size());
+    NodeDelta[] deltasBySlot = new NodeDelta[deltasByNode.size()];
+    Long2ObjectMaps.fastForEach(
+        deltasByNode, entry -> deltasBySlot[nodes.addNode(entry.getLongKey())] = entry.getValue());
+    composer.forEachCreation((node, parent) -> nodes.addCreation(nodes.addNode(node), parent));
     nodes.sortNodes();
+    NodeDelta[] batch = new NodeDelta[Math.clamp(blockSize / 16, 1, MAX_BATCH_SIZE)];
     while (nodes.hasNext()) {
-      NodeDelta delta = deltas.get(nodes.takeNext());
-      nodes.onNodeTaken(delta);
-      addNode(delta);
+      // A batch of required nodes takes no others, which could require more.
+      boolean isRequired = !nodes.canEndBlock();
+      int count = 0;
+      do {
+        batch[count++] = deltasBySlot[nodes.takeNext()];
+      } while (count < batch.length && (isRequired ? !nodes.canEndBlock() : nodes.hasNext()));
+      prefetchDeltas(batch, count);
+      for (int index = 0; index < count; index++) {
+        batch[index].normalize();
+        nodes.onNodeTaken(batch[index]);
+        addNode(batch[index]);
+      }
       if (nodes.canEndBlock()) {
         finishBlockIfFull(blockSize);
       }
     }
+  }
+
+  /** Reads the objects of the deltas level by level, so that their cache misses overlap. */
+  private void prefetchDeltas(NodeDelta[] deltas, int count) {
+    long sum = 0;
+    for (int index = 0; index < count; index++) {
+      sum += deltas[index].countSteps();
+    }
+    for (int index = 0; index < count; index++) {
+      List<Entry> entries = deltas[index].insertedEntries;
+      for (int at = 0; at < entries.size(); at++) {
+        sum += entries.get(at) instanceof Entry.Placement ? 1 : 0;
+      }
+    }
+    prefetchedSum = sum;
   }
 
   void finishBlockIfFull(int blockSize) {

@@ -35,6 +35,9 @@ final class ContextTreeWriter {
 
   private static final float MIN_GAIN_BITS_PER_SAMPLE = 0.03f;
 
+  /** A large node chooses its feature by this many of its samples. */
+  private static final int PRESELECTION_COUNT = 1 << 12;
+
   private static final int LOGARITHM_BITS = 10;
   private static final float[] LOGARITHMS = new float[1 << LOGARITHM_BITS];
 
@@ -137,6 +140,9 @@ final class ContextTreeWriter {
     int bestFeature = -1;
     int[] values = {};
     if (depth < MAX_DEPTH && computeLeafBits(to - from) > 2 * bestGain) {
+      if (to - from > 2 * PRESELECTION_COUNT) {
+        varyingBits = preselectFeature(samples, from, varyingBits);
+      }
       for (int feature = 0; feature < FEATURE_COUNT; feature++) {
         int shift = Byte.SIZE * (feature + 1);
         float gain =
@@ -158,6 +164,23 @@ final class ContextTreeWriter {
     if (bestFeature >= 0) {
       writeSplit(samples, spare, from, to, depth, bestFeature, values);
     }
+  }
+
+  /** Returns the bits of the feature that is best for the first samples, or else all varying ones. */
+  private long preselectFeature(long[] samples, int from, long varyingBits) {
+    long bestBits = varyingBits;
+    float bestGain = 0;
+    for (int shift = Byte.SIZE; shift < Long.SIZE; shift += Byte.SIZE) {
+      float gain =
+          (varyingBits >>> shift & 0xff) == 0
+              ? 0
+              : evaluateSplit(samples, from, from + PRESELECTION_COUNT, shift);
+      if (gain > bestGain) {
+        bestGain = gain;
+        bestBits = 0xffL << shift;
+      }
+    }
+    return bestBits;
   }
 
   private void writeLeaf(long[] samples, int from, int to) {

@@ -15,6 +15,9 @@ final class IdSymbolSelector {
   /** The counts of a field are halved at this total, so that a better symbol can still win. */
   private static final int MAX_TOTAL = 1000;
 
+  /** The search ends at a near base whose symbol has over one in this many of the uses. */
+  private static final int COMMON_SYMBOL_RATIO = 16;
+
   /** A greater distance takes more bits than a site and a counter. */
   private static final int MAX_DISTANCE = 1 << 16;
 
@@ -49,7 +52,7 @@ final class IdSymbolSelector {
   int selectSymbol(int field, long id) {
     counts = getCounts(field);
     bestSymbol = counts[MOST_FREQUENT];
-    if (3 * counts[bestSymbol] <= counts[TOTAL] || !isExact(bestSymbol, id)) {
+    if (COMMON_SYMBOL_RATIO * counts[bestSymbol] <= counts[TOTAL] || !isExact(bestSymbol, id)) {
       compareSymbols(id);
     }
     if (++counts[bestSymbol] > counts[counts[MOST_FREQUENT]]) {
@@ -80,6 +83,38 @@ final class IdSymbolSelector {
 
   private void compareSymbols(long id) {
     bestBits = Float.MAX_VALUE;
+    int farBases = 0;
+    for (int base = 0; base < IdPredictor.AGED; base++) {
+      long distance = id - ids.getBase(base);
+      long magnitude = Math.abs(distance);
+      if (magnitude <= MAX_NEAR_DISTANCE) {
+        offerSymbol(base * SYMBOLS_PER_BASE + MAX_NEAR_DISTANCE + (int) distance, 0.1f * magnitude);
+      } else if (magnitude < MAX_DISTANCE) {
+        farBases |= 1 << base;
+      }
+    }
+    if (bestBits < Float.MAX_VALUE && counts[bestSymbol] * COMMON_SYMBOL_RATIO > counts[TOTAL]) {
+      return;
+    }
+    for (; farBases != 0; farBases &= farBases - 1) {
+      int base = Integer.numberOfTrailingZeros(farBases);
+      int magnitude = (int) Math.abs(id - ids.getBase(base));
+      offerSymbol(
+          base * SYMBOLS_PER_BASE + FAR,
+          DISTANCE_BITS + ContextTreeWriter.computeLogarithm(magnitude));
+    }
+    for (int symbol = IdPredictor.FIRST_HOLDER; symbol < IdPredictor.NEW_ID; symbol++) {
+      if (ids.getHolder(symbol) == id) {
+        offerSymbol(symbol, 0);
+      }
+    }
+    if (bestBits == Float.MAX_VALUE || bestExtraBits > AGE_BITS) {
+      offerAbsoluteSymbol(id);
+      compareAges(id);
+    }
+  }
+
+  private void offerAbsoluteSymbol(long id) {
     int site = PackedIds.getSiteIndex(id);
     int counter = PackedIds.getCounter(id);
     float siteBits = ContextTreeWriter.computeLogarithm(ids.starts.length);
@@ -90,25 +125,6 @@ final class IdSymbolSelector {
           IdPredictor.OLD_ID, siteBits + ContextTreeWriter.computeLogarithm(ids.starts[site] + 1));
     } else {
       offerSymbol(IdPredictor.OTHER_ID, 2 + ContextTreeWriter.computeLogarithm(counter + 1));
-    }
-    for (int base = 0; base < IdPredictor.AGED; base++) {
-      long distance = id - ids.getBase(base);
-      long magnitude = Math.abs(distance);
-      if (magnitude <= MAX_NEAR_DISTANCE) {
-        offerSymbol(base * SYMBOLS_PER_BASE + MAX_NEAR_DISTANCE + (int) distance, 0.1f * magnitude);
-      } else if (magnitude < MAX_DISTANCE) {
-        offerSymbol(
-            base * SYMBOLS_PER_BASE + FAR,
-            DISTANCE_BITS + ContextTreeWriter.computeLogarithm((int) magnitude));
-      }
-    }
-    for (int symbol = IdPredictor.FIRST_HOLDER; symbol < IdPredictor.NEW_ID; symbol++) {
-      if (ids.getHolder(symbol) == id) {
-        offerSymbol(symbol, 0);
-      }
-    }
-    if (bestExtraBits > AGE_BITS) {
-      compareAges(id);
     }
   }
 

@@ -1,6 +1,8 @@
 package keel.core.composition;
 
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,7 +11,27 @@ import keel.core.state.StepSink;
 
 /** Collects steps by node. It needs no document, and no order among the steps. */
 public final class StepComposer implements StepSink {
+  /** See {@link #forEachCreation}. */
+  public interface CreationConsumer {
+    void accept(long node, long parent);
+  }
+
   private final Long2ObjectOpenHashMap<NodeDelta> deltasByNode = new Long2ObjectOpenHashMap<>(2);
+  private final LongArrayList createdNodes = new LongArrayList(0);
+  private final LongArrayList parents = new LongArrayList(0);
+
+  /** Returns the steps so far, which are not normalized. */
+  public Long2ObjectMap<NodeDelta> getDeltasByNode() {
+    return deltasByNode;
+  }
+
+  /** Reports each created node and its initial family, in ascending order of node. */
+  public void forEachCreation(CreationConsumer consumer) {
+    LongArrays.quickSort(createdNodes.elements(), parents.elements(), 0, parents.size());
+    for (int index = 0; index < parents.size(); index++) {
+      consumer.accept(createdNodes.getLong(index), parents.getLong(index));
+    }
+  }
 
   /** Returns the steps so far on {@code node}, which from now on counts as touched. */
   public NodeDelta getDelta(long node) {
@@ -40,8 +62,12 @@ public final class StepComposer implements StepSink {
   @Override
   public void createNode(
       Entry.Placement initial, String type, long childFamily, long textFamily, String text) {
-    getDelta(initial.id()).creation =
-        new NodeDelta.Creation(initial, type, childFamily, textFamily, text);
+    NodeDelta delta = getDelta(initial.id());
+    if (delta.creation == null) {
+      createdNodes.add(initial.id());
+      parents.add(initial.family());
+    }
+    delta.creation = new NodeDelta.Creation(initial, type, childFamily, textFamily, text);
   }
 
   @Override
