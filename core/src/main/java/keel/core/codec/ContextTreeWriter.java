@@ -35,6 +35,9 @@ final class ContextTreeWriter {
 
   private static final float MIN_GAIN_BITS_PER_SAMPLE = 0.03f;
 
+  /** With fewer samples for each level, a split rarely repays its search. */
+  private static final int MIN_SPLIT_COUNT = 100;
+
   /** A large node chooses its feature by this many of its samples. */
   private static final int PRESELECTION_COUNT = 1 << 12;
 
@@ -139,7 +142,7 @@ final class ContextTreeWriter {
     float bestGain = MIN_GAIN_BITS + MIN_GAIN_BITS_PER_SAMPLE * (to - from);
     int bestFeature = -1;
     int[] values = {};
-    if (depth < MAX_DEPTH && computeLeafBits(to - from) > 2 * bestGain) {
+    if (depth < MAX_DEPTH && to - from >= MIN_SPLIT_COUNT * (depth + 1) && computeLeafBits(to - from) > 2 * bestGain) {
       if (to - from > 2 * PRESELECTION_COUNT) {
         varyingBits = preselectFeature(samples, from, varyingBits);
       }
@@ -166,7 +169,9 @@ final class ContextTreeWriter {
     }
   }
 
-  /** Returns the bits of the feature that is best for the first samples, or else all varying ones. */
+  /**
+   * Returns the bits of the feature that is best for the first samples, or else all varying ones.
+   */
   private long preselectFeature(long[] samples, int from, long varyingBits) {
     long bestBits = varyingBits;
     float bestGain = 0;
