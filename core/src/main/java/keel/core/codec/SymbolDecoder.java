@@ -46,10 +46,13 @@ final class SymbolDecoder {
 
   private int nodeCount;
 
-  /** The runs. */
+  /** The runs, and one more byte for the cursor at their end. */
   private byte[] symbols = {};
 
-  /** By leaf, the index of its next symbol. That of the missing leaf is out of bounds. */
+  /**
+   * By leaf, the index of its next symbol, and in the low byte that symbol, so that no read waits
+   * for the run. The index of the missing leaf is out of bounds.
+   */
   private int[] cursors = new int[FIRST_RUN];
 
   private final IntArrayList runEnds = new IntArrayList();
@@ -84,7 +87,17 @@ final class SymbolDecoder {
       // A shift uses only the low six bits of its distance.
       node = nodes[(node << 1 >>> (SHIFT_BITS + 1)) + ((int) (context >>> node) & 0xff)];
     }
-    return node < MISSING ? node : symbols[cursors[node]++] & 0xff;
+    return node < MISSING ? node : takeSymbol(node);
+  }
+
+  private int takeSymbol(int leaf) {
+    int cursor = cursors[leaf];
+    cursors[leaf] = createCursor((cursor >>> Byte.SIZE) + 1);
+    return cursor & 0xff;
+  }
+
+  private int createCursor(int index) {
+    return index << Byte.SIZE | (symbols[index] & 0xff);
   }
 
   long readNumber(int field, long context) {
@@ -103,9 +116,10 @@ final class SymbolDecoder {
   }
 
   private void checkRunsRead() {
-    if (!Arrays.equals(
-        cursors, FIRST_RUN, FIRST_RUN + runEnds.size(), runEnds.elements(), 0, runEnds.size())) {
-      throw createSegmentError("symbols that do not match its fields");
+    for (int run = 0; run < runEnds.size(); run++) {
+      if (cursors[FIRST_RUN + run] >>> Byte.SIZE != runEnds.getInt(run)) {
+        throw createSegmentError("symbols that do not match its fields");
+      }
     }
   }
 
@@ -119,7 +133,7 @@ final class SymbolDecoder {
       throw createSegmentError(count + " symbols");
     }
     remainingSymbolCount = count - 1;
-    symbols = new byte[totalRunLength];
+    symbols = new byte[totalRunLength + 1];
     state = LittleEndian.getLong(bytes, words.position);
     words.position += Long.BYTES;
     readTrees(new BitStream(trees), words);
@@ -127,7 +141,7 @@ final class SymbolDecoder {
     if (state != FrequencyTable.MIN_STATE
         || trees.position != trees.limit
         || words.position != words.limit
-        || symbolCount != symbols.length) {
+        || symbolCount != totalRunLength) {
       throw createSegmentError("invalid symbols");
     }
   }
@@ -184,8 +198,8 @@ final class SymbolDecoder {
     }
     int leaf = FIRST_RUN + runEnds.size();
     cursors = IntArrays.grow(cursors, leaf + 1);
-    cursors[leaf] = symbolCount;
     state = table.decodeRun(symbols, symbolCount, state, words);
+    cursors[leaf] = createCursor(symbolCount);
     symbolCount += table.runLength;
     runEnds.add(symbolCount);
     return leaf;
