@@ -8,7 +8,7 @@ Decoding was 43% of the merge's CPU time. [An earlier attempt](heavy-shift-bytes
 ## Method
 
 The edits of `merge.sh shift` (1,293,000), composed by `a9d68c18` and by the new codec. A scratch encoder added up the cost of each field.
-Times are the CPU time of one thread, with the peer's JVM options. **Other jobs kept the 32 cores at a load average of 50 to 110,** and a miss of the
+Times are the CPU time of one thread, with the peer's JVM options. **Other jobs kept the 32 cores at a load average of 35 to 110,** and a miss of the
 second-level cache took 250 ns. Both codecs therefore ran in one process, alternating with each composition.
 
 ## Design
@@ -27,9 +27,9 @@ second-level cache took 250 ns. Both codecs therefore ran in one process, altern
 
 | MB | Format 4 | Now |
 | --- | --- | --- |
-| Keystrokes, 16 compositions of desks and 44 of laptops | 9.55 | **7.21** |
+| Keystrokes, 16 compositions of desks and 44 of laptops | 9.55 | **7.22** |
 | Keystrokes, 4 and 3 | 8.67 | **6.31** |
-| Usual mix, 16 and 44 | 15.59 | 12.10 |
+| Usual mix, 16 and 44 | 15.59 | 12.11 |
 | Usual mix, 4 and 3 | 14.28 | 10.87 |
 | 100,000 edits in compositions of 20,000: keystrokes; usual | 0.81; 1.29 | 0.63; 1.03 |
 | The same in compositions of 400 | 1.66; 2.25 | 1.61; 2.18 |
@@ -53,14 +53,15 @@ The text of other people's documents, in compositions of 400 and of 5,000 paragr
 
 | CPU ms, warm, three runs | Format 4 | Now |
 | --- | --- | --- |
-| Decoding the keystrokes | 1,533, 1,476, 1,543 | 1,530, 1,407, 1,542 |
-| Decoding the usual mix | 2,413, 2,533, 2,509 | 2,663, 2,748, 2,788 |
-| Decoding 250 compositions of 400 edits | 488, 637, 567 | 291, 370, 335 |
-| Composing 300,000 keystrokes by 60,000 (three rounds of one run) | 2,014, 2,047, 1,817 | 2,254, 2,289, 1,966 |
-| By 20,000 | 1,839, 1,524, 1,712 | 2,086, 1,771, 1,884 |
-| By 400 | 1,614, 2,042, 1,823 | 2,019, 2,399, 2,306 |
+| Decoding the keystrokes | 1,184, 1,182, 1,225 | 881, 882, 944 |
+| Decoding the usual mix | 1,827, 1,699, 2,180 | 1,505, 1,455, 1,753 |
+| Decoding 250 compositions of 400 edits | 361, 271, 367 | 215, 171, 231 |
+| Composing 300,000 keystrokes in 5 compositions | 957, 1,186, 1,129 | 998, 1,212, 1,196 |
+| The same in 750 | 1,186, 1,135, 1,251 | 1,323, 1,300, 1,507 |
 
-**The bytes come within 5% of the target only with large compositions. Decoding a large composition is no faster, and composing takes 10 to 25% longer.**
+Earlier, on a busier machine and before the cursor held its next symbol (6%), decoding the keystrokes took as long as with format 4, and the usual mix 10% longer.
+
+**Both targets are missed.** The bytes come within 5% of theirs only with large compositions, and decoding is at most a quarter faster. Composing takes 2 to 20% longer.
 
 ## What each part gains
 
@@ -77,10 +78,10 @@ Keystrokes in 60 compositions, each measured on the variant of its time. A third
 ## Wrong guesses
 
 - **That static tables decode much faster.** One rANS state for all fields, with each table as an object, took 1.6 times as long as the range coder, and 1.45 times
-  with all tables in one array. Decoding each leaf's run in a loop of its own brought that to 1. The entropy coder is now 5% of the time.
+  with all tables in one array. Decoding each leaf's run in a loop of its own brought that to 1. The entropy coder is now 5 to 10% of the time.
   But there are 19 million symbols instead of 10 million fields, and finding a symbol's run takes a third of the time. Without any tree, decoding is only 14% faster.
 - **That cache or TLB misses explain it.** Huge pages and a young generation of 1 MB changed nothing, and the first compiler tier takes twice as long, so it is probably instructions and mispredicted branches.
-  Two rewrites of the lookup gained 3% at most.
+  Three rewrites of the tree walk gained 3% at most.
 - **That the tables, 5% of the bytes, shrink with a sorted alphabet for each field.** They grew by 17 KB.
 - **That normalizing a node just before it is written saves time.** Alone it gained nothing. With 32 nodes fetched at a time, composing became 10% faster.
 

@@ -142,7 +142,9 @@ final class ContextTreeWriter {
     float bestGain = MIN_GAIN_BITS + MIN_GAIN_BITS_PER_SAMPLE * (to - from);
     int bestFeature = -1;
     int[] values = {};
-    if (depth < MAX_DEPTH && to - from >= MIN_SPLIT_COUNT * (depth + 1) && computeLeafBits(to - from) > 2 * bestGain) {
+    if (depth < MAX_DEPTH
+        && to - from >= MIN_SPLIT_COUNT * (depth + 1)
+        && computeLeafBits(to - from) > 2 * bestGain) {
       if (to - from > 2 * PRESELECTION_COUNT) {
         varyingBits = preselectFeature(samples, from, varyingBits);
       }
