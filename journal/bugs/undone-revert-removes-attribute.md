@@ -20,3 +20,5 @@
 
 - **Left:** Those need a removal, a concurrent change and further reverts of one attribute. `undoneRevertRevealsNoValueAfterSeveralRemovals` is expected to fail.
 - **Cost:** An undo inserts a revocation where it removed a retraction. A node keeps about 32 of both, as before. Table layout has no revocations.
+- **The Lean definitions lagged:** `LeanDifferentialTest` failed in CI with seed 79, as Lean still let a revoked retraction hide a label.
+  It had no links either, which the 600 histories had never shown. `proof/Keel/Retractions.lean` now mirrors both; no theorem changed.

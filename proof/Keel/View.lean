@@ -1,6 +1,7 @@
 import Keel.ContentDifference
 import Keel.Deletions
 import Keel.Paragraphs
+import Keel.Retractions
 
 /-!
 # What a user sees
@@ -56,7 +57,7 @@ def getSlice (policy : Id → Text) (s : State) (members : List Id) (index : Nat
 def getContent (policy : Id → Text) (s : State) (liveNodes : List Id) (joins : List Entry)
     (node : Id) : NodeContent :=
   let own := selectNode s node
-  let entries := own.filter fun e => !(listKind own .retraction).any (·.reference = e.reference)
+  let listValues (kind : EntryKind) := listShownValues (listKind own kind) (listKind own .retraction)
   let groups := (listSegments s joins node joins.length node).splitBy (findNextMember s · = some ·)
   let (text, marks) := (groups.mapIdx fun index members => getSlice policy s members index).foldl
     (fun (text, marks) (moreText, moreMarks) => (text ++ moreText, marks ++ moreMarks.map
@@ -64,9 +65,9 @@ def getContent (policy : Id → Text) (s : State) (liveNodes : List Id) (joins :
     (([], []) : List (Key × Int) × List (Nat × Nat × List Int))
   { text
     fields := [(.state, [if node ∈ liveNodes then 1 else 0]),
-      (.label, ((listKind entries .label).head?.map (·.value)).getD []),
+      (.label, ((listValues .label).head?.map (·.value)).getD []),
       (.marks, marks.flatMap fun (start, stop, value) => (start : Int) :: (stop : Int) :: value)] ++
-      (listKind entries .attribute).map fun e => (.attribute e.name, e.value) }
+      (listValues .attribute).map fun e => (.attribute e.name, e.value) }
 
 /-- The manual, with its sibling order and content. -/
 def resolveView (policy : Id → Text) (s : State) : View :=
