@@ -48,3 +48,21 @@ So the work was moved out of the heal instead:
 - Any count that need not be exact stops within 100 ms when a catch-up begins, and keeps its finished searches.
 - The editor gets the previous count after a second.
 - The log of changes holds twice as many, so that a heavy shift on an aged manual does not cause a full search.
+
+Afterwards the same count took 14.9 s of CPU time against 14.3 s before, with an equal list (one run each).
+
+## Result and costs
+
+A real peer with 10,000,000 edits and a heap of 256 MB, on four cores of a machine at a load average of 75 to 125. Each start saved a new title of the manual
+and an insert, and then requested `GET /conflicts`. Old and new alternated.
+
+| First list after a start | Seconds | Peak resident MB |
+| --- | --- | --- |
+| Before | 18.7; 20.8; 22.6 | 440 |
+| With the stored index | 0.14; 0.13; 0.16 | 159 |
+| Without one, as after a join or an upgrade (one run) | 25.1 | 453 |
+
+- The index file has 9.3 MB, and is rewritten at most every two minutes. Each checkpoint of a peer with an index syncs one more small file, and its directory.
+- A peer without an editor now keeps the index on its heap, and spends up to 5% of a core on it.
+- A start also repeats the searches of the edits since the last count, three to five for each edit. After a catch-up that no count has followed, those are many.
+- Keeping the recent pairs in arrays, and not in a set for each node, took a full search after 2,000,000 edits from 7.1 to 6.0 s of CPU time (one run each).
