@@ -68,14 +68,14 @@ public final class AccessControl {
       Scheduler scheduler,
       Executor worker)
       throws AccessException {
-    this.invitationSecret = invitationSecret;
     this.scheduler = scheduler;
     this.worker = worker;
     files = new AccessFiles(directory, manualId);
     exclusionFile = new ExclusionFile(directory);
     state = files.readState(secret, invitationSecret);
     roster = files.readRoster(state);
-    policy = state.createPolicy(invitationSecret);
+    this.invitationSecret = files.updateInvitationSecret(secret, invitationSecret);
+    policy = state.createPolicy(this.invitationSecret);
   }
 
   public AccessPolicy getPolicy() {
@@ -254,7 +254,12 @@ public final class AccessControl {
    */
   public String admitDevice(byte[] publicKey, byte[] credentials) throws AccessException {
     ByteReader reader = new ByteReader(credentials);
+    AccessState previous = state;
     mergeState(new ByteReader(Encodings.readField(reader)));
+    DeviceId ownId = getOwnEnrollment().id();
+    if (!state.equals(previous) && policy.hasCurrentSecret() && !policy.isRevoked(ownId)) {
+      exclusionFile.setExclusion(ownId, null); // The file has readmitted this device.
+    }
     String refusal = policy.describeRefusal(publicKey, Encodings.readField(reader));
     DeviceId id = DeviceId.fromPublicKey(publicKey);
     if (refusal != null) {
@@ -265,6 +270,7 @@ public final class AccessControl {
     long tag = policy.hasCurrentSecret() ? policy.computeEnrollmentTag(id) : claimed.tag();
     Objects.requireNonNull(gossip).addDevice(new Enrollment(id, claimed.name(), tag), 0);
     gossip.addPublicKey(publicKey);
+    files.setPendingRoster(roster);
     return Roster.sanitizeName(claimed.name());
   }
 

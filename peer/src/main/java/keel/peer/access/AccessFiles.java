@@ -2,6 +2,7 @@ package keel.peer.access;
 
 import java.lang.System.Logger.Level;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
@@ -32,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 final class AccessFiles {
   static final String STATE_FILE_NAME = "access";
   static final String ROSTER_FILE_NAME = "devices";
+  private static final String INVITATION_FILE_NAME = "invitation";
   static final String DAMAGE_MESSAGE =
       "the file \"access\" and its copies are damaged, so this peer admits no device until a member"
           + " has sent it the revocations again; if it stays unlinked, restart it with --join and a"
@@ -90,6 +92,27 @@ final class AccessFiles {
     }
     logWarning(DAMAGE_MESSAGE);
     return new AccessState(manualId, manifestSecret, storedIds);
+  }
+
+  /**
+   * Stores and returns {@code givenSecret} if it is not the manifest's, and otherwise returns the
+   * stored one. So an invitation still readmits this device after a restart.
+   */
+  byte @Nullable [] updateInvitationSecret(byte[] manifestSecret, byte @Nullable [] givenSecret)
+      throws AccessException {
+    try {
+      if (givenSecret != null && !Arrays.equals(givenSecret, manifestSecret)) {
+        ByteWriter writer = new ByteWriter(givenSecret.length + 1);
+        Encodings.writeField(writer, givenSecret);
+        directory.writeSideFile(INVITATION_FILE_NAME, encodeFile(writer.toByteArray()));
+        return givenSecret;
+      }
+      ByteReader reader = openFile(INVITATION_FILE_NAME);
+      return reader == null ? givenSecret : Encodings.readField(reader);
+    } catch (MalformedDataException | StorageException e) {
+      logWarning("cannot use the file \"" + INVITATION_FILE_NAME + "\": " + e.getMessage());
+      return givenSecret;
+    }
   }
 
   Roster readRoster(AccessState state) throws AccessException {
