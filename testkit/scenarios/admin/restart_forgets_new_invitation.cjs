@@ -32,7 +32,7 @@ runScenario(async () => {
   const lostSince = new Date().toISOString();
   const hull = await new Peer("hull").joinManual(office);
   await synchronizePeers(office, hull); // The office stays offline from here, unless the script says otherwise.
-  const [officeId, hullId] = await Promise.all([office, hull].map(getDeviceId));
+  const officeId = await getDeviceId(office);
   requireSuccess(
     office.runCommand(
       "revoke",
