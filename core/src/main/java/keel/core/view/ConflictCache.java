@@ -2,7 +2,6 @@ package keel.core.view;
 
 import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -24,8 +23,14 @@ public final class ConflictCache {
 
   private volatile @Nullable ConflictBaseline baseline;
 
-  /** Guards the index, and the writes of the fields that describe it. */
-  private final ReentrantLock lock = new ReentrantLock();
+  /** Guards the index, and the writes of the fields that describe it, while a query runs. */
+  private final Object queryLock = new Object();
+
+  /** Guards {@link #queryCount}, and the index while that is 0. */
+  private final Object idleLock = new Object();
+
+  /** The queries that run or wait. */
+  private int queryCount;
 
   private @Nullable ConflictIndex index;
 
@@ -122,30 +127,34 @@ public final class ConflictCache {
    * cancelled query keeps its finished searches.
    */
   <T> T runQuery(StateView view, long position, Function<ConflictIndex, T> query) {
-    lock.lock();
+    synchronized (idleLock) {
+      queryCount++;
+    }
     try {
-      WorkScope.checkCancellation();
-      if (index != null && position < indexPosition && !getLog().hasChangesFrom(position)) {
-        // Later queries need the present index more than that of an outdated snapshot.
-        return query.apply(ConflictIndex.searchAll(view));
+      synchronized (queryLock) {
+        WorkScope.checkCancellation();
+        if (index != null && position < indexPosition && !getLog().hasChangesFrom(position)) {
+          // Later queries need the present index more than that of an outdated snapshot.
+          return query.apply(ConflictIndex.searchAll(view));
+        }
+        return query.apply(updateIndex(view, position));
       }
-      return query.apply(updateIndex(view, position));
     } finally {
-      lock.unlock();
+      synchronized (idleLock) {
+        queryCount--;
+      }
     }
   }
 
   /** Passes the index and its position to {@code action}. Returns null if a query is using it. */
   <T> @Nullable T callIfIdle(BiFunction<ConflictIndex, Long, @Nullable T> action) {
-    if (!lock.tryLock()) {
-      return null;
-    }
-    try {
+    synchronized (idleLock) {
+      if (queryCount > 0) {
+        return null;
+      }
       T result = index == null ? null : action.apply(index, indexPosition);
       setIndex(index, indexPosition);
       return result;
-    } finally {
-      lock.unlock();
     }
   }
 
