@@ -41,21 +41,28 @@ the [docs](../README.md) describe the present product. Notes on single faults ar
 
 - [Merging a composition one block at a time](block-merge.md)
 - [Merging waiting compositions in one pass](combined-merge.md)
+- [The CPU time of a bulk merge](merge-cpu.md)
+- [What a heal sends, and what it waits for](heal-waits.md)
 - [The bytes of a composition](composition-codec.md)
 - [Composed operations](composition.md)
 - [The cost of an open editor's conflict refresh](conflict-cache.md)
 - [The first conflict list of an aged manual](conflict-candidates.md)
+- [A stored conflict index](stored-conflict-index.md)
 - [The cost of an edit under legal but extreme traffic](edit-cost.md)
 - [Heals and faults on 150 machines with shared Wi-Fi](heal-on-wifi.md)
 - [The bytes of a heavy shift in format 4](heavy-shift-bytes.md)
+- [Compositions with static tables and predicted ids](static-composition-codec.md)
 - [Where a heal spends its time](heal-time.md)
 - [Where the time goes in 0.4.0: 150 peers on shared Wi-Fi](where-the-time-goes-0.4.0.md)
+- [Where the time goes in 0.5.0](where-the-time-goes-0.5.0.md)
 - [The HTTP server and the export](http-server.md)
 - [Which JIT compiler a peer uses](jvm-compiler.md)
+- [Method profiles in the ahead-of-time cache](jvm-profiles.md)
 - [Collector, heap and compiler settings](jvm-memory.md)
 - [Starting the JVM](jvm-start.md)
 - [The speed of a merge inside one peer](merge-speed.md)
 - [The costs of a contended paragraph](contended-paragraph-costs.md)
+- [The record of a contended paragraph](contended-record.md)
 - [The cost of an edit in a long paragraph](paragraph-cost.md)
 - [CPU time of a receiver and of an idle peer](receiver-cpu.md)
 - [Requests on a small heap](request-memory.md)

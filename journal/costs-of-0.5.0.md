@@ -149,17 +149,33 @@ Left:
 
 - Read, not run: `new EditSubmissionResource(context)` in the revert and replacement handlers adds a replica listener for each request, and never removes it.
 
+## Heal speed, and the later fixes
+
+These supersede the items above on the listener, titles and tabs in bursts, the hidden side's shorter word, the copy that has never run, and the double encoding of a contended record.
+
+Costs:
+
+- The ahead-of-time cache has 72 MB instead of 57, and 2 to 12 MB more are resident. A new peer that is saturated with saves was 12% slower (one run).
+- Composing takes 2 to 6% more CPU time for 60,000 edits, and 12 to 20% for 400. Each edit is composed about twice more in the background (0.5% of a core, calculated).
+- In a heal, a Wi-Fi's queue may reach 150 ms instead of 50, and a change of source can lose 1.5 MB.
+- Encoding a contended record takes up to 5 times as long, but only at a checkpoint. An incomplete side can list fewer words, so its conflict can get another id.
+- The stored conflict index has 9.3 MB after 10,000,000 edits, and adds one `fsync` to a checkpoint. During a catch-up an editor shows the earlier count.
+- A receipt has 256 more bytes in a manual with over 2,048 sites. The file `receipts` is version 3, and `copy-id` version 2.
+- A release, check, exchange file, join or stop waits about 5.5 s after the last key on its peer.
+- More conflicts: typing or a new row under a concurrent hull mark. More skipped undos: those of a merged cell's shape after any change of that cell.
+
+Left:
+
+- The intention checker ran about 750,000 histories while the rules changed, and 6,000 for each of nine workloads on nearly the final ones. It found about eight more seeds of an invented word or sentence in a listed side
+  (91002991 `characters`, 91000089 `sentences`, 91001189 `traced_characters`), which are not diagnosed.
+- These replaced tests have had no second check: the table of `typing-in-conflict.spec.ts` and its test of a revived paragraph, the renewals in `TypingBurstApiTest`, and `SymbolCoderTest` in place of `RangeCoderTest`.
+
 ## Leads of independent testers
 
 Independent testers (models) saw these once or read them from the code, and none has a test.
 
 - Simulator seed 550000002 failed once, before the new rule for links: a joiner in another site had no manual after 10 s.
-- Seed 8633 of the intention checker's workload `conditions` failed, and is not diagnosed.
-- A demotion that is being signed can void an approval that is saved meanwhile.
 - A splice with neither `revision` nor `marks` is refused whenever another author has marked a part of its number, even directly after a read.
-- While remote edits are deferred for a typist, `/status` says that nothing is pending.
-- If one person removes an attribute while another sets it, the second's revert of the first's revert is skipped; 0.4.0 applied it.
-- A refused edit with `Keel-Word: finished` still publishes the keys before it.
 - `keel revoke` is not refused on an excluded device, and `keel stop` misses a join page whose `lock` was replaced.
 - After "WARNING: …:", two labelled lists are one warning, but an exported section repeats only the first.
 - A hull filter omits a list titled WARNING, a `literallayout` that starts with "WARNING:", and a `variablelist` that a warning introduces.
