@@ -168,7 +168,8 @@ Left:
 
 - The intention checker ran about 750,000 histories while the rules changed, and 6,000 for each of nine workloads on nearly the final ones. It found about eight more seeds of an invented word or sentence in a listed side
   (91002991 `characters`, 91000089 `sentences`, 91001189 `traced_characters`), which are not diagnosed.
-- These replaced tests have had no second check: the table of `typing-in-conflict.spec.ts` and its test of a revived paragraph, the renewals in `TypingBurstApiTest`, and `SymbolCoderTest` in place of `RangeCoderTest`.
+- `SimulationTest` required each rare branch within 600 seeds, which one that 16 of 4,200 seeds reach misses a tenth of the time. It now adds up to 1,800 seeds until all are reached, and each must pass.
+- These replaced tests have had no second check: the table of `typing-in-conflict.spec.ts` and its test of a revived paragraph, the renewals in `TypingBurstApiTest`, that one, and `SymbolCoderTest` in place of `RangeCoderTest`.
 
 ## Leads of independent testers
 

@@ -11,6 +11,11 @@ import org.junit.jupiter.api.Test;
 class SimulationTest {
   private static final int THREAD_COUNT = Math.min(4, Runtime.getRuntime().availableProcessors());
 
+  private static final int SEED_BATCH_SIZE = 600;
+
+  /** Some branches need about 260 seeds on average, and any protocol change draws them anew. */
+  private static final int MAX_SEED_COUNT = 4 * SEED_BATCH_SIZE;
+
   /** These take thousands of seeds; a long run of the command shows them. */
   private static final Set<Branch> RAREST_BRANCHES =
       EnumSet.of(
@@ -20,11 +25,13 @@ class SimulationTest {
 
   @Test
   void fixedSeedsKeepEveryPromiseAndReachTheRareBranches() throws InterruptedException {
-    SeedRange.Summary summary = new SeedRange(0, 600, 0).run(THREAD_COUNT);
-    assertThat(summary.failures().values()).isEmpty();
-    for (Branch branch : EnumSet.complementOf(EnumSet.copyOf(RAREST_BRANCHES))) {
-      assertThat(summary.seedCountsByBranch().get(branch)).as("%s", branch).isPositive();
+    Set<Branch> unreached = EnumSet.complementOf(EnumSet.copyOf(RAREST_BRANCHES));
+    for (int seed = 0; seed < MAX_SEED_COUNT && !unreached.isEmpty(); seed += SEED_BATCH_SIZE) {
+      SeedRange.Summary summary = new SeedRange(seed, SEED_BATCH_SIZE, 0).run(THREAD_COUNT);
+      assertThat(summary.failures().values()).isEmpty();
+      unreached.removeIf(branch -> summary.seedCountsByBranch().get(branch) > 0);
     }
+    assertThat(unreached).isEmpty();
   }
 
   @Test
