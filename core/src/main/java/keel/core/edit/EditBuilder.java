@@ -523,7 +523,9 @@ public final class EditBuilder {
   /** Applies the {@code inverses} of one edit, and returns those that no table has rejected. */
   private List<Inverse> revertEdit(List<Inverse> inverses) {
     MergedCells mergedCells = new MergedCells(edit, workspace.view());
-    List<Inverse> steps = mergedCells.skipUnsafeTables(inverses);
+    List<Inverse> steps =
+        new RenewedEntries(edit.nodes)
+            .removeOutdatedRenewals(mergedCells.skipUnsafeTables(inverses));
     List<Id> restoredEntries = mergedCells.listRestoredEntries(steps);
     textReverter.startEdit(steps);
     steps.reversed().forEach(this::applyInverse);

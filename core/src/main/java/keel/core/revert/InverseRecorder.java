@@ -37,6 +37,7 @@ import keel.core.state.StepSink;
 import keel.core.state.Text;
 import keel.core.table.ColumnPins;
 import keel.core.table.SpanWitnesses;
+import keel.core.table.TableSource;
 import keel.core.text.Confirmations;
 import keel.core.text.MarkResizes;
 import keel.core.text.Markups;
@@ -60,6 +61,9 @@ final class InverseRecorder implements StepSink {
   private final List<Inverse> inverses = new ArrayList<>();
   private final LongSet invertedIds = new LongOpenHashSet();
   private final LongSet createdIds = new LongOpenHashSet();
+
+  /** The nodes that this edit has moved to another parent. */
+  private final LongSet reparentedIds = new LongOpenHashSet(0);
 
   /** The node and the name of each value that this edit has removed. */
   private final Set<List<Object>> replacedNames = new HashSet<>(0);
@@ -442,7 +446,12 @@ final class InverseRecorder implements StepSink {
       addInverse(new Inverse.RepeatMove(node.id, node.placement.key(), target, state));
     } else if (isInsert
         && node.id != unplacedId
-        && (prior.state() != NodeState.LIVE || !target.hasSamePosition(previous))) {
+        && (prior.state() != NodeState.LIVE
+            || !target.hasSamePosition(previous)
+            || isEntryOfMovedRow(node, target))) {
+      if (target.family() != previous.family()) {
+        reparentedIds.add(node.id);
+      }
       addInverse(
           new Inverse.RevertMove(
               node.id,
@@ -459,6 +468,15 @@ final class InverseRecorder implements StepSink {
                 part.id, part.placement.key(), partTargets.get(index), part.state));
       }
     }
+  }
+
+  /** A row or row group that changes its table renews the placements of its entries. */
+  private boolean isEntryOfMovedRow(Node node, Entry.Placement target) {
+    if (reparentedIds.isEmpty() || !TableSource.isEntry(node.type)) {
+      return false;
+    }
+    Node row = current.getOwner(target);
+    return reparentedIds.contains(row.id) || reparentedIds.contains(row.placement.family());
   }
 
   /** The replay has no ancestors, so their deletions that still hold stand for the former ones. */

@@ -116,7 +116,8 @@ final class ConditionWorkload extends StructureWorkload {
         continue; // The word has the conditions that it had without this action.
       }
       for (String value : added) {
-        if (actions.stream().noneMatch(other -> removesCondition(other, action, word, value))) {
+        if (actions.stream()
+            .noneMatch(other -> removesCondition(actions, other, action, word, value))) {
           throw new Violation("lost condition", word + " " + value);
         }
       }
@@ -124,16 +125,27 @@ final class ConditionWorkload extends StructureWorkload {
   }
 
   /** A concurrent command that positions {@code word} keeps it from the condition too. */
-  private boolean removesCondition(Action other, Action addition, String word, String value) {
+  private boolean removesCondition(
+      List<Action> actions, Action other, Action addition, String word, String value) {
     if (readConditions(other.after(), word).contains(value)) {
       // A part keeps its copy of a reverted mark only until its split is undone.
-      return reverts.contains(List.of(other, addition));
+      return reverts.contains(List.of(other, addition))
+          && actions.stream()
+              .anyMatch(action -> undoesSplit(action, other.after().getWordPath(word)));
     }
     return readConditions(other.before(), word).contains(value)
         || (!addition.after().contains(other)
             && Stream.of(other.before(), other.after())
                 .anyMatch(view -> view.getWordPath(word).contains(other.node()))
             && other.getOriginal().kind() != Kind.SPLIT);
+  }
+
+  /** Returns whether {@code action} undoes a split that has created a node of {@code path}. */
+  private static boolean undoesSplit(Action action, List<Id> path) {
+    Action original = action.getOriginal();
+    return action.kind() == Kind.UNDO
+        && original.kind() == Kind.SPLIT
+        && original.created().stream().anyMatch(path::contains);
   }
 
   /** Returns whether a node with {@code word} has or had a conflict of conditions or positions. */

@@ -11,8 +11,10 @@ import java.util.Map;
 import java.util.function.Function;
 import keel.core.Id;
 import keel.core.Operation;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An undo gives no row or column a value that a merged cell got after they had left it. */
 class NarrowedCellTest {
@@ -45,6 +47,22 @@ class NarrowedCellTest {
 
     Narrowing(Function<Peer, Id> command) {
       this.command = command;
+    }
+  }
+
+  /** See journal/bugs/restored-row-takes-later-cell-value.md. */
+  @Test
+  @ExpectedToFail(
+      value = "only an undo or a revert checks the guard",
+      withExceptions = AssertionError.class)
+  void restoredRowTakesNoLaterValueSilently() {
+    Peer peer = MergedCellTest.createPeer();
+    Id row = getRow(peer, 3);
+    applyPlan(peer, planner -> planner.planDeleteRow(3));
+    typeInCell(peer, 1, 1, "35");
+    peer.apply(new Operation.Restore(row));
+    if (peer.describeConflicts().isEmpty()) {
+      assertThat(renderGrid(peer)).doesNotContain("35[3x1]");
     }
   }
 

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import keel.core.Id;
 import keel.core.NodeContent;
@@ -106,6 +107,47 @@ class RowMoveTest {
     applyPlan(peer, planner -> planner.planDeleteColumn(1));
     peer.undoEdit(move);
     assertThat(renderGrid(peer)).isEqualTo("title _|bolt x|nut y|stud z|pin _");
+  }
+
+  /** See journal/bugs/undone-row-move-empties-merged-cell.md, also for the next two tests. */
+  @Test
+  @ExpectedToFail(
+      value = "the copy is deleted although its source is",
+      withExceptions = AssertionError.class)
+  void undoAfterTheDeletionOfTheSourceRowKeepsTheValue() {
+    assertCopyKeepsItsValue(Peer::undoEdit, /* isConcurrent= */ false);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the copy is deleted although its source is",
+      withExceptions = AssertionError.class)
+  void revertAfterTheDeletionOfTheSourceRowKeepsTheValue() {
+    assertCopyKeepsItsValue(Peer::revertEdits, /* isConcurrent= */ false);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the copy is deleted although its source is",
+      withExceptions = AssertionError.class)
+  void undoDuringTheDeletionOfTheSourceRowKeepsTheValue() {
+    assertCopyKeepsItsValue(Peer::undoEdit, /* isConcurrent= */ true);
+  }
+
+  private static void assertCopyKeepsItsValue(BiConsumer<Peer, Id> reversal, boolean isConcurrent) {
+    List<Peer> peers = List.of(MergedCellTest.createPeer(), new Peer(Map.of(), 7));
+    Peer mover = peers.getFirst();
+    Id move = mover.apply(isConcurrent ? createMove(mover, 1, 4) : createMove(mover, 4, 1));
+    Peer.synchronize(peers);
+    applyPlan(peers.getLast(), planner -> planner.planDeleteRow(isConcurrent ? 4 : 1));
+    if (!isConcurrent) {
+      Peer.synchronize(peers);
+    }
+    reversal.accept(mover, move);
+    Peer.synchronize(peers);
+    if (mover.describeConflicts().isEmpty()) {
+      assertThat(renderGrid(mover)).contains("nut 50");
+    }
   }
 
   @Test

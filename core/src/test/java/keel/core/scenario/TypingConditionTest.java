@@ -98,6 +98,73 @@ class TypingConditionTest {
         .assertConflicts("concurrent_condition:S");
   }
 
+  /** See journal/bugs/typed-words-miss-hull-conflict.md, also for the next four tests. */
+  @Test
+  @ExpectedToFail(value = "a join writes no change record", withExceptions = AssertionError.class)
+  void wordsJoinedToAMarkedParagraphAreListed() {
+    createScenario(setCondition("a", "H-101"))
+        .editOffline(peer -> peer.joinText("b", "a"))
+        .editOffline(peer -> peer.spliceText("b", 6, 0, "Lock it. "))
+        .forEachOutcome(TypingConditionTest::assertConditionIsListed);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an outdated typing record has the same hash",
+      withExceptions = AssertionError.class)
+  void wordsUnderARepeatedMarkAreListed() {
+    List<Peer> peers = Scenario.createPeers(TREE, 2);
+    Peer typist = peers.getLast();
+    setCondition("a", "H-101").accept(typist);
+    typist.spliceText("a", 7, 0, "Wait. ");
+    setCondition("a", null).accept(typist);
+    Peer.synchronize(peers);
+    setCondition("a", "H-101").accept(peers.getFirst());
+    TYPE_WORDS.accept(typist);
+    assertConditionIsListed(peers);
+  }
+
+  @Test
+  @ExpectedToFail(value = "restored runs are not examined", withExceptions = AssertionError.class)
+  void wordsRestoredUnderAConcurrentMarkAreListed() {
+    List<Peer> peers = Scenario.createPeers(TREE, 2);
+    Peer typist = peers.getLast();
+    TYPE_WORDS.accept(typist);
+    Id deletion = typist.replaceText("a", "Lock it. ", "");
+    Peer.synchronize(peers);
+    setCondition("a", "H-101").accept(peers.getFirst());
+    typist.undoEdit(deletion);
+    assertConditionIsListed(peers);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "any change record that covers the words excuses them",
+      withExceptions = AssertionError.class)
+  void wordsWhoseTypistMarksTheSectionAreListed() {
+    Scenario.parseTree(TREE)
+        .editOffline(setCondition("a", "H-101"))
+        .editOffline(TYPE_WORDS.andThen(setCondition("S", "H-101;H-102")))
+        .forEachOutcome(TypingConditionTest::assertConditionIsListed);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a repositioned node is not searched",
+      withExceptions = AssertionError.class)
+  void wordsMovedWithinAMarkedSectionAreListed() {
+    Scenario.parseTree(TREE)
+        .editOffline(setCondition("S", "H-101"))
+        .editOffline(TYPE_WORDS.andThen(peer -> peer.moveNode("a", "S", 2)))
+        .forEachOutcome(TypingConditionTest::assertConditionIsListed);
+  }
+
+  private static void assertConditionIsListed(List<Peer> peers) {
+    Peer.synchronize(peers);
+    assertThat(peers.getFirst().describeConflicts())
+        .anyMatch(conflict -> conflict.startsWith("concurrent_condition:"));
+  }
+
   @Test
   void authorsWhoSeeEachEditGetNoConflictOfTheirWords() {
     for (int seed = 0; seed < SEED_COUNT; seed++) {

@@ -106,7 +106,7 @@ public final class MoveOperations {
 
   /** Moves {@code node} to its present position, which overrides a concurrent deletion. */
   public void renewPlacement(Node node) {
-    edit.runWithoutInverses(() -> returnNode(node, node.placement));
+    returnNode(node, node.placement);
   }
 
   /** Gives the listed {@code node} a new key between its neighbours. */
