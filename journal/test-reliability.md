@@ -26,3 +26,5 @@ without a restart took 1.6 s in that run.
 | They expected a block to be deleted that stayed (browser, seed 210). | A colleague had moved it to its own position, so the test could not see that the page lacked the move. The deletion rightly kept it. | A temporary paragraph shows when the page has the move. |
 | The test with three users reported a lost character that was in a title (seed 153). | Its observer missed deferred keys that continue an undo step. | It observes each stored input. |
 | The tests' JVM did not exit within 30 s. | `Process.onExit` on a process that has already exited polls its id. The thread dump showed that poll, so the id had been reused. `keel cluster` had the same call. | Only a live process is waited for. |
+| The tests of a catch-up during a word waited in vain for its merge (2 of 10 runs). | A fast machine saved the 401 edits within 2 s. They then count as live edits, which a burst rightly defers. | The edits span at least 2.5 s. |
+| After that catch-up, "125" and Enter had no conflict with "346". | The expectation held for one order of device ids, and the fixture now gives the other. There the paragraph break separates the two numbers. | Both orders run, and each case also asserts the shown text. |

@@ -1,4 +1,5 @@
 /** When a user's keys reach colleagues, and theirs the user. */
+import { setTimeout as sleep } from "node:timers/promises";
 import type { Page } from "@playwright/test";
 import { holdReplies } from "../support/delays";
 import { expect, waitUntilSaved } from "../support/fixtures";
@@ -196,6 +197,9 @@ test("a user who never pauses gets a colleague's edit between two words", async 
   expect(await ann.readSectionText()).toBe(`Wait. Stop. Go${" on".repeat(wordCount)}`);
 });
 
+/** Exceeds `CompositionPolicy.minBacklogMillis`. Edits that span less time are deferred as live ones. */
+const BACKLOG_SPAN_MILLIS = 2500;
+
 /** Ann types "1", and then catches up with Bo's "346" at the same offset. */
 async function catchUpInsideWord(ann: Typist, bo: Typist): Promise<void> {
   const [node, other] = [await bo.peer.findNodeId("Use  Nm"), await bo.peer.findNodeId("x")];
@@ -203,6 +207,7 @@ async function catchUpInsideWord(ann: Typist, bo: Typist): Promise<void> {
   await ann.selectText("Use | Nm");
   await ann.typeKeys("1");
   await bo.peer.submitEdit("Bo", { op: "text", node, offset: 4, insert: "346" });
+  await sleep(BACKLOG_SPAN_MILLIS);
   for (let count = 0; count < 400; count++) {
     await bo.peer.submitEdit("Bo", { op: "text", node: other, offset: 0, insert: "x" });
   }
@@ -221,15 +226,31 @@ test("a catch-up does not hide the word that is being typed", async ({ openRemot
   expect(text).toBe("Use 1 Nm");
 });
 
-for (const [keys, expectedSide] of Object.entries({
-  "2 7 Backspace 5": "Use 125 Nm",
-  "2 5 Enter": "Use 125\u2029 Nm",
-  "2 Control+z 4 8": "Use 48 Nm",
-})) {
-  test(`a catch-up is merged during a word, which stays whole after ${keys}`, async ({
+for (const { keys, isSwapped = false, expectedText, expectedSides } of [
+  {
+    keys: "2 7 Backspace 5",
+    expectedText: "Use 125 Nm",
+    expectedSides: ["Use 125 Nm", "Use 346 Nm"],
+  },
+  {
+    keys: "2 Control+z 4 8",
+    expectedText: "Use 48 Nm",
+    expectedSides: ["Use 48 Nm", "Use 346 Nm"],
+  },
+  // The device ids order the two numbers. Only this order puts the paragraph break between them.
+  { keys: "2 5 Enter", expectedText: "Use 125\n346 Nm", expectedSides: [] },
+  {
+    keys: "2 5 Enter",
+    isSwapped: true,
+    expectedText: "Use 125\n Nm",
+    expectedSides: ["Use 125\u2029 Nm", "Use 346 Nm"],
+  },
+]) {
+  test(`a catch-up is merged during a word, which stays whole after ${keys}${isSwapped ? ", with swapped device ids" : ""}`, async ({
     openRemoteTypists,
   }) => {
-    const [ann, bo] = await openRemoteTypists("Use  Nm", "x");
+    const [first, second] = await openRemoteTypists("Use  Nm", "x");
+    const [ann, bo] = isSwapped ? [second, first] : [first, second];
     await catchUpInsideWord(ann, bo);
     await expectTexts(ann.page, ["Use 346 Nm", "x".repeat(401)]);
     for (const key of keys.split(" ")) {
@@ -237,9 +258,10 @@ for (const [keys, expectedSide] of Object.entries({
       await waitUntilSaved(ann.page);
     }
 
-    expect((await ann.listSides()).toSorted(), await ann.readSectionText()).toEqual(
-      [expectedSide, "Use 346 Nm"].toSorted(),
-    );
+    expect({ text: await ann.readSectionText(), sides: await ann.listSides() }).toEqual({
+      text: `${expectedText}\n${"x".repeat(401)}`,
+      sides: expectedSides,
+    });
   });
 }
 
