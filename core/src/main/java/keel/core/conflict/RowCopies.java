@@ -190,12 +190,20 @@ public final class RowCopies {
         || row.hasChangedVisibleSource();
   }
 
-  private boolean hasChangedVisibleSource() {
+  /** Returns whether {@code node} is a visible copy whose source is not visible. */
+  public static boolean isCopyWithoutSource(NodeSource nodes, Node node) {
+    return isVisibleCopy(node) && new RowCopies(nodes, node).findVisibleSource() == null;
+  }
+
+  private @Nullable Node findVisibleSource() {
     Id id = Id.parse(EntryCopies.getSourceId(entry));
-    Node source =
-        id == null || nodes.sites.findIndex(id.site()) < 0
-            ? null
-            : nodes.findVisibleNode(nodes.sites.pack(id));
+    return id == null || nodes.sites.findIndex(id.site()) < 0
+        ? null
+        : nodes.findVisibleNode(nodes.sites.pack(id));
+  }
+
+  private boolean hasChangedVisibleSource() {
+    Node source = findVisibleSource();
     return source != null
         && !copies
             .hashContent(NodeViews.createView(nodes, source))

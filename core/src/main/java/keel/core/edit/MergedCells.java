@@ -63,6 +63,7 @@ record MergedCells(EditContext edit, DocumentView view) {
               .filter(NarrowedCells::isGuard)
               .anyMatch(new NarrowedCells(edit, view)::hasChangedContent)
           || wouldDeleteChangedCopy(group)
+          || wouldDeleteCopyWithoutSource(group)
           || wouldSeparateColumns(group)
           || wouldRestoreCopyBesideSource(group)
           || wouldRestoreSourceBesideCopy(group)) {
@@ -88,6 +89,27 @@ record MergedCells(EditContext edit, DocumentView view) {
                         || (inverse instanceof Inverse.RepeatDelete && !hasSplice))
             .anyMatch(
                 inverse -> RowCopies.isChangedCopy(edit.nodes, edit.nodes.getNode(inverse.node())));
+  }
+
+  /**
+   * Returns whether {@code inverses} undo a row's move, restore nothing, and delete a copy whose
+   * source has been deleted since.
+   */
+  private boolean wouldDeleteCopyWithoutSource(List<Inverse> inverses) {
+    return inverses.stream()
+            .anyMatch(
+                inverse ->
+                    inverse instanceof Inverse.RevertMove
+                        && edit.nodes.getNode(inverse.node()).type.equals("row"))
+        && inverses.stream().noneMatch(Inverse.RevertDelete.class::isInstance)
+        && inverses.stream()
+            .filter(
+                inverse ->
+                    inverse instanceof Inverse.DeleteNode
+                        || inverse instanceof Inverse.RepeatDelete)
+            .anyMatch(
+                inverse ->
+                    RowCopies.isCopyWithoutSource(edit.nodes, edit.nodes.getNode(inverse.node())));
   }
 
   /** Returns the deleted entries that {@code inverses}, which are yet to be applied, restore. */

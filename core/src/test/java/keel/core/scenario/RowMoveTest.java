@@ -111,17 +111,11 @@ class RowMoveTest {
 
   /** See journal/bugs/undone-row-move-empties-merged-cell.md, also for the next two tests. */
   @Test
-  @ExpectedToFail(
-      value = "the copy is deleted although its source is",
-      withExceptions = AssertionError.class)
   void undoAfterTheDeletionOfTheSourceRowKeepsTheValue() {
     assertCopyKeepsItsValue(Peer::undoEdit, /* isConcurrent= */ false);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the copy is deleted although its source is",
-      withExceptions = AssertionError.class)
   void revertAfterTheDeletionOfTheSourceRowKeepsTheValue() {
     assertCopyKeepsItsValue(Peer::revertEdits, /* isConcurrent= */ false);
   }
