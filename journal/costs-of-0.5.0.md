@@ -155,6 +155,7 @@ These supersede the items above on the listener, titles and tabs in bursts, the 
 
 Costs:
 
+- A receiver at 1,000 edits a second uses 26% of a core instead of 21 ([runs](where-the-time-goes-0.5.0.md#old-against-new-on-one-machine)).
 - The ahead-of-time cache has 72 MB instead of 57, and 2 to 12 MB more are resident. A new peer that is saturated with saves was 12% slower (one run).
 - Composing takes 2 to 6% more CPU time for 60,000 edits, and 12 to 20% for 400. Each edit is composed about twice more in the background (0.5% of a core, calculated).
 - In a heal, a Wi-Fi's queue may reach 150 ms instead of 50, and a change of source can lose 1.5 MB.
@@ -169,7 +170,8 @@ Left:
 - The intention checker ran about 750,000 histories while the rules changed, and 6,000 for each of nine workloads on nearly the final ones. It found about eight more seeds of an invented word or sentence in a listed side
   (91002991 `characters`, 91000089 `sentences`, 91001189 `traced_characters`), which are not diagnosed.
 - `SimulationTest` required each rare branch within 600 seeds, which one that 16 of 4,200 seeds reach misses a tenth of the time. It now adds up to 1,800 seeds until all are reached, and each must pass.
-- These replaced tests have had no second check: the table of `typing-in-conflict.spec.ts` and its test of a revived paragraph, the renewals in `TypingBurstApiTest`, that one, and `SymbolCoderTest` in place of `RangeCoderTest`.
+- These replaced tests have had no second check: that one, `SymbolCoderTest` in place of `RangeCoderTest`, and the catch-up cases of `typing-bursts.spec.ts`.
+  A second reader (a model) found the test of a revived paragraph weaker: it accepts that an undone word stays shown, with a conflict.
 
 ## Leads of independent testers
 
