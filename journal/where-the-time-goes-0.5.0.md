@@ -69,7 +69,7 @@ Release 0.4.0 had completed four heals of this scenario in 12 to 19 s, on other 
 
 The traces show a feedback loop. It began about 35 s after the second heal, under the live load and the download of that heal's history:
 
-| Second site, 170 peers sampled | The second heal | 35 to 45 s later | 75 to 85 s later |
+| Second site, 160 peers sampled | The second heal | 35 to 45 s later | 75 to 85 s later, around the third heal |
 | --- | --- | --- | --- |
 | Compositions merged in 10 s | 522 | 2,003 | 41,849 |
 | Their median edits | 4,340 | 87 | 11 |
