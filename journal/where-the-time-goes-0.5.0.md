@@ -61,11 +61,22 @@ and needed up to 25 CPU s for the same edits, probably on slower processors. In 
 which are coded as differences and so cannot be merged as bytes. Parts that divide a backlog by node would save a third of those, and a flat record format more. Neither was built.
 The bytes alone now need 9.6 s, so they must fall too: [6.3 MB](static-composition-codec.md) is the best coding so far, without live edits and markers.
 
-## 1,000 peers: the run failed
+## 1,000 peers: one of two runs failed
 
-`ac9325e8` on 50 machines of 8 cores, with `site-split --schedule START,26,80,3 --bulk-rate 3000`. The machines lost 1 to 32% of their time to their hosts, and were idle for 10 to 29%.
+50 machines of 8 cores, with `site-split --schedule START,26,80,3 --bulk-rate 3000`. The first run, below, failed. To see whether the work on speed had caused that,
+both commits then ran once on a second set of machines, one after the other. Their exports were identical, with every acknowledged edit.
+
+| Second set of machines | `a9d68c18` | `ac9325e8` |
+| --- | --- | --- |
+| Heal of 60,000 edits; target 10 s | 11.4, 8.6, 9.4 s | **9.0, 7.9, 6.1 s** |
+| Its median peer | 6.6, 5.1, 5.7 s | 4.0, 3.5, 3.5 s |
+| A peer's share of a core under the live load: in the partition; while it fetches history | 16%; 21% | 22%; 28% |
+
+So the heal is faster, but a peer has less slack within its 40% of a core, which may make the failure likelier. It did not repeat there, and is not fixed.
+
+In the first run of `ac9325e8`, the machines lost 1 to 32% of their time to their hosts, and were idle for 10 to 29%.
 The first two heals took **16.0 and 30.8 s**, and their median peers 4.1 and 8.5 s. The driver missed the third. **Two minutes after the load the peers still had hundreds of versions,** so no export was checked.
-Release 0.4.0 had completed four heals of this scenario in 12 to 19 s, on other machines and without tracing. So a regression is not excluded.
+Release 0.4.0 had completed four heals of this scenario in 12 to 19 s, on other machines and without tracing.
 
 The traces show a feedback loop. It began about 35 s after the second heal, under the live load and the download of that heal's history:
 
