@@ -136,8 +136,8 @@ public interface Replica {
    * @param range names the sites on which the other peer is behind; its end is a present or past
    *     version of this replica
    * @param maySendState whether to yield the whole state as one composition instead of null
-   * @param mayCompose if false, stored edits are yielded as edits, and received compositions
-   *     unchanged
+   * @param mayCompose if false, stored edits are yielded as edits, except a few between two history
+   *     gaps
    */
   @Nullable DifferenceReader openDifferenceReader(
       EditRange range, boolean maySendState, boolean mayCompose);

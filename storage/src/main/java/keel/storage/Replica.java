@@ -80,7 +80,8 @@ public interface Replica {
    * @param maySendState what to do if some of them came with a join and have no history yet:
    *     whether to start with the composition of the whole state, or to return null. An incomplete
    *     state is never sent.
-   * @param mayCompose if false, only received compositions are sent, unchanged
+   * @param mayCompose if false, stored edits are sent as edits, except a few between two history
+   *     gaps
    */
   @Nullable DifferenceCursor readDifference(
       EditRange range, boolean maySendState, boolean mayCompose);

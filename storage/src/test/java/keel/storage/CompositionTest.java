@@ -338,11 +338,11 @@ class CompositionTest {
   void noEditsAreSentBetweenCompositions() {
     Replica receiver = joinWithHistory(origin, laptopDisk);
     for (Replica laptop :
-        Stream.generate(() -> joinWithHistory(origin, new MemoryDisk())).limit(3).toList()) {
+        Stream.generate(() -> joinWithHistory(origin, new MemoryDisk())).limit(24).toList()) {
       saveInserts(runtime, laptop, 40);
       catchUp(laptop, receiver);
       saveInserts(runtime, laptop, 5);
-      catchUp(laptop, origin); // The receiver holds most of it, so it is sent alone.
+      catchUp(laptop, origin); // The receiver holds most of it, so it is not composed again.
       saveInserts(runtime, origin, 1);
     }
 

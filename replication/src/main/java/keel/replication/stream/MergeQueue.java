@@ -14,6 +14,12 @@ import org.jspecify.annotations.Nullable;
  * each are merged, or earlier in the queue.
  */
 public final class MergeQueue {
+  /** A composition that adds fewer edits costs more in its log and history gap than in them. */
+  private static final int MIN_LARGE_EDIT_COUNT = 128;
+
+  /** One is being merged, and the next is ready. */
+  private static final int MAX_SMALL_COUNT = 2;
+
   /** One difference. */
   static final class Entry {
     /** Grows by 1 with each entry. */
@@ -42,6 +48,7 @@ public final class MergeQueue {
     @Nullable CompletableFuture<Void> merge;
 
     private long idCount;
+    private boolean isSmall;
 
     private Entry(
         long sequence, Difference difference, Counters bounds, @Nullable Connection source) {
@@ -60,6 +67,7 @@ public final class MergeQueue {
   private long editCount;
   private long idCount;
   private long addedCount;
+  private int smallCount;
 
   MergeQueue(Version mergedVersion) {
     this.mergedVersion = mergedVersion;
@@ -89,11 +97,30 @@ public final class MergeQueue {
     return editCount;
   }
 
+  /**
+   * Returns whether the peer should take no further small difference. What it lacks then
+   * accumulates at its neighbours, and comes as one part.
+   */
+  public boolean isSaturated() {
+    return smallCount >= MAX_SMALL_COUNT;
+  }
+
+  /** Returns whether {@code composition} is small for a peer that lacks {@code idCount} ids. */
+  static boolean isSmall(Difference.Composition composition, long idCount) {
+    return composition.editCount() > 0
+        && (double) composition.editCount() * (double) idCount
+            < (double) MIN_LARGE_EDIT_COUNT * (double) EditRanges.countIds(composition.range());
+  }
+
   Entry addEntry(Difference difference, Counters bounds, @Nullable Connection source) {
     Entry entry = new Entry(++addedCount, difference, bounds, source);
     entries.add(entry);
     entry.idCount = EditRanges.countIds(EditRanges.subtract(entry.end, mergedVersion, version));
     idCount += entry.idCount;
+    entry.isSmall =
+        difference instanceof Difference.Composition composition
+            && isSmall(composition, entry.idCount);
+    smallCount += entry.isSmall ? 1 : 0;
     entry.end.forEachSite(version::raiseCounter);
     editCount += difference.editCount();
     return entry;
@@ -102,6 +129,7 @@ public final class MergeQueue {
   void removeFirstEntry() {
     Entry removed = entries.remove();
     idCount -= removed.idCount;
+    smallCount -= removed.isSmall ? 1 : 0;
     editCount -= removed.difference.editCount();
     if (entries.isEmpty()) {
       version = new Counters();

@@ -222,9 +222,10 @@ public final class Merger {
       return false;
     }
     EditRange range = forwarded.composition().range();
+    long lackingIdCount = EditRanges.countIds(EditRanges.subtract(range.to(), held));
     // For a few missing edits, every further peer would merge the whole composition too.
-    if (EditRanges.countIds(EditRanges.subtract(range.to(), held)) * MAX_FORWARDED_OVERHEAD
-        > EditRanges.countIds(range)) {
+    if (lackingIdCount * MAX_FORWARDED_OVERHEAD > EditRanges.countIds(range)
+        && !(queue.isSaturated() && MergeQueue.isSmall(forwarded.composition(), lackingIdCount))) {
       context.trace("is forwarded a composition by", source);
       var _ = queue.addEntry(forwarded.composition(), forwarded.bounds(), null);
     }

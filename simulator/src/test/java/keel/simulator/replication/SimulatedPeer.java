@@ -3,6 +3,7 @@ package keel.simulator.replication;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -17,6 +18,8 @@ import keel.replication.ReplicationListener;
 import keel.replication.engine.Replicator;
 import keel.replication.transfer.TransferKind;
 import keel.replication.wire.MessageType;
+import keel.replication.wire.NeighborState;
+import keel.replication.wire.RoundTripMeter;
 import keel.simulator.network.SimulatedLink;
 import keel.simulator.network.SimulatedNetwork;
 import keel.simulator.network.SimulatedProcess;
@@ -32,6 +35,9 @@ final class SimulatedPeer extends SimulatedProcess implements AddressStore, Repl
 
   /** The requests for state that have reached other peers. */
   int stateRequestCount;
+
+  /** The times that a neighbour has chosen this peer as its parent. */
+  int adoptionCount;
 
   final List<String> warnings = new ArrayList<>();
   final List<String> divergences = new ArrayList<>();
@@ -56,6 +62,7 @@ final class SimulatedPeer extends SimulatedProcess implements AddressStore, Repl
   CompletableFuture<Void> lastMerge = CompletableFuture.completedFuture(null);
 
   private final long site;
+  private final Set<Link> childLinks = new HashSet<>();
 
   SimulatedPeer(SimulatedNetwork network, PeerAddress address, FakeReplica replica, byte[] state) {
     super(network, address);
@@ -121,6 +128,9 @@ final class SimulatedPeer extends SimulatedProcess implements AddressStore, Repl
       var _ = request.readVarint();
       peer.stateRequestCount += request.readByte() == TransferKind.STATE.ordinal() ? 1 : 0;
     }
+    if (type == MessageType.HEARTBEAT) {
+      recordRole(link, new ByteReader(frame, 1, frame.length));
+    }
     if (dropsRequests && frame[0] == MessageType.REQUEST.ordinal()) {
       return;
     }
@@ -129,6 +139,16 @@ final class SimulatedPeer extends SimulatedProcess implements AddressStore, Repl
       joinSource = replica.hasManual ? joinSource : partSource;
     }
     super.receiveFrame(link, frame);
+  }
+
+  private void recordRole(Link link, ByteReader heartbeat) {
+    new RoundTripMeter().readTimestamps(heartbeat, 0, 0);
+    var _ = heartbeat.readByte();
+    if (NeighborState.readFrom(heartbeat).isChild()) {
+      adoptionCount += childLinks.add(link) ? 1 : 0;
+    } else {
+      childLinks.remove(link);
+    }
   }
 
   @Override

@@ -1,20 +1,22 @@
 package keel.storage.archive;
 
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import keel.core.Difference;
 import keel.core.Edit;
 import keel.core.Version;
-import keel.core.codec.Composer;
 import keel.core.codec.EncodedComposition;
 import keel.storage.CompositionPolicy;
 import keel.storage.StorageException;
 import keel.storage.checkpoint.Checkpoint;
+import keel.storage.composition.CompositionBundle;
 import keel.storage.composition.CompositionCodec;
 import keel.storage.composition.KeptComposition;
 import keel.storage.disk.Disk;
@@ -26,8 +28,10 @@ import org.jspecify.annotations.Nullable;
  * Reads a set of edits in the forms that cost least to send, in stored order, which is causal.
  * Where the next edit is in a kept composition of which the receiver lacks most, that is sent.
  * Other edits are composed on demand, unless they are few. The steps grow, since the receiver is
- * idle until one has arrived, and a larger one takes fewer bytes for each edit. Used by one worker
- * at a time.
+ * idle until one has arrived, and a larger one takes fewer bytes for each edit.
+ *
+ * <p>Invariant: the number of steps follows from the bytes and edits of the set, however many
+ * compositions brought them to this peer. Used by one worker at a time.
  */
 public final class DifferenceReader {
   /** A kept composition is sent if the receiver lacks at least this share of it. */
@@ -62,6 +66,11 @@ public final class DifferenceReader {
 
   /** The compositions of the examined segment that are worth sending, the largest first. */
   private final List<Candidate> candidates = new ArrayList<>();
+
+  private final ArrayDeque<Supplier<Difference>> plannedSteps = new ArrayDeque<>();
+
+  /** The edits that the last batch has read, and that start the next. */
+  private List<Edit> carriedRun = new ArrayList<>();
 
   private @Nullable EditSegment examinedSegment;
   private boolean hasSentComposition;
@@ -101,22 +110,38 @@ public final class DifferenceReader {
    * while this reader goes on.
    */
   public @Nullable Supplier<Difference> planNext() throws IOException {
+    return planNext(true);
+  }
+
+  /** As {@link #readNext}, but stored edits stay edits, except a few between two gaps. */
+  public @Nullable Difference readNextForLag() throws IOException {
+    Supplier<Difference> step = planNext(false);
+    return step == null ? null : step.get();
+  }
+
+  private @Nullable Supplier<Difference> planNext(boolean mayCompose) throws IOException {
     if (state != null) {
       Difference.Composition whole = CompositionCodec.compress(state.get());
       state = null;
       skipEdits(SiteRanges.of(whole.range()));
       return () -> whole;
     }
-    Batch batch = new Batch();
+    if (plannedSteps.isEmpty()) {
+      planBatch(new Batch(mayCompose));
+    }
+    return plannedSteps.poll();
+  }
+
+  private void planBatch(Batch batch) throws IOException {
     while (!batch.isFull()) {
       Edit edit = edits.peekEdit();
       if (edits.isAtEnd()) {
         break;
       }
-      Difference.Composition composition = edit == null ? readGap() : readCandidate(edit);
+      Difference.Composition composition =
+          edit == null ? readGap() : batch.mayCompose ? readCandidate(edit) : null;
       if (composition != null) {
-        int minSeparateBytes = edit == null ? MIN_SEPARATE_RECEIVED_BYTES : MIN_SEPARATE_BYTES;
-        if (!batch.tryAddComposition(composition, minSeparateBytes)) {
+        if (!batch.tryAddComposition(composition, edit == null)) {
           batch.precedesComposition = true;
           break;
         }
@@ -129,7 +154,7 @@ public final class DifferenceReader {
       }
     }
     readBytes += batch.byteCount;
-    return batch.finish();
+    batch.planSteps();
   }
 
   private void skipEdits(SiteRanges ranges) {
@@ -250,93 +275,170 @@ public final class DifferenceReader {
 
   /**
    * Consecutive edits and small compositions, or one large one of either, which become one step.
+   * Live edits at its start and end become steps of their own.
    */
   private final class Batch {
-    private final List<Difference> parts = new ArrayList<>();
-    private final SiteRanges ranges = new SiteRanges();
+    private final boolean mayCompose;
+
+    /** The parts before {@link #run}, except {@link #firstRun}. */
+    private final List<Consumer<DifferenceCombiner>> parts = new ArrayList<>();
+
+    /** The edits before the first composition. */
+    private List<Edit> firstRun = List.of();
+
+    /** The edits after the last composition. */
+    private List<Edit> run;
+
     private long byteCount;
     private final long startCounterCount = unsentCounterCount;
     private boolean hasSeparatePart;
 
+    /** Whether the stored edits so far are worth composing by themselves. */
+    private boolean hasBacklog;
+
     /** Edits between two compositions would keep the receiver from merging those in one pass. */
     boolean precedesComposition;
 
+    Batch(boolean mayCompose) {
+      this.mayCompose = mayCompose;
+      run = carriedRun;
+      carriedRun = new ArrayList<>();
+      byteCount = run.stream().mapToLong(edit -> edit.bytes().length).sum();
+    }
+
     /** A step takes a small rest too, which would cost every peer a composition of its own. */
     boolean isFull() {
+      if (!mayCompose && parts.isEmpty()) {
+        return hasSeparatePart || byteCount >= MAX_RUN_BYTES;
+      }
       return hasSeparatePart
+          || (!mayCompose && run.size() >= policy.minEditCount())
           || (byteCount >= getMaxBatchBytes()
               && (2 * unsentCounterCount > startCounterCount - unsentCounterCount
                   || byteCount >= 2 * getMaxBatchBytes()));
     }
 
+    private boolean isEmpty() {
+      return parts.isEmpty() && run.isEmpty();
+    }
+
     boolean tryAddEdit(Edit edit) {
       boolean isSentAlone = policy.isSentAlone(edit);
-      if (isSentAlone
-          ? !ranges.isEmpty()
-          : !ranges.isContinuedAt(edit.site(), edit.firstCounter() - 1)) {
+      if (isSentAlone && !isEmpty()) {
         return false;
       }
-      if (parts.isEmpty() || parts.getLast() instanceof Difference.Composition) {
-        parts.add(new Difference.Edits(new ArrayList<>()));
-      }
-      ((Difference.Edits) parts.getLast()).edits().add(edit);
-      ranges.addEdit(edit);
+      run.add(edit);
       byteCount += edit.bytes().length;
       hasSeparatePart = isSentAlone;
       return true;
     }
 
-    boolean tryAddComposition(Difference.Composition composition, int minSeparateBytes) {
-      SiteRanges added = SiteRanges.of(composition.range());
-      long editBytes = (long) EDIT_BYTES_PER_COMPOSED_BYTE * composition.bytes().length;
+    /** Adds those members of {@code bundle} of which the receiver lacks an edit. */
+    boolean tryAddComposition(Difference.Composition bundle, boolean fillsGap) {
+      List<Difference.Composition> members = new ArrayList<>();
+      SiteRanges added = new SiteRanges();
+      for (Difference.Composition member : CompositionBundle.splitMembers(bundle)) {
+        SiteRanges ranges = SiteRanges.of(member.range());
+        if (unsent.countOverlap(ranges.encode()) > 0) {
+          members.add(member);
+          ranges.forEachRange(added::includeRange);
+        }
+      }
+      long composedBytes = members.stream().mapToLong(member -> member.bytes().length).sum();
+      long editBytes = EDIT_BYTES_PER_COMPOSED_BYTE * composedBytes;
       boolean isInOnlyStep =
           readBytes == 0
               && (double) editBytes * (double) startCounterCount
                   <= (double) added.countCounters() * policy.maxEditBytes() / 2;
       boolean isSentAlone =
-          composition.editCount() == 0
-              ||
-              // Combining one that the receiver mostly holds would widen it at every hop.
-              requested.countOverlap(added.encode()) < MIN_MISSING_SHARE * added.countCounters()
-              || (composition.bytes().length >= minSeparateBytes && !isInOnlyStep);
-      if (!ranges.isEmpty() && (isSentAlone || !ranges.isContinuedBy(added))) {
+          bundle.editCount() == 0
+              || (composedBytes >= (fillsGap ? MIN_SEPARATE_RECEIVED_BYTES : MIN_SEPARATE_BYTES)
+                  && !isInOnlyStep);
+      if (isSentAlone && !isEmpty()) {
         return false;
       }
-      parts.add(composition);
-      ranges.addEncoded(added.encode());
+      endRun();
+      for (Difference.Composition member : members) {
+        SiteRanges ranges = SiteRanges.of(member.range());
+        // Composing one that the receiver mostly holds would widen it at every hop.
+        boolean isMostlyHeld =
+            requested.countOverlap(ranges.encode()) < MIN_MISSING_SHARE * ranges.countCounters();
+        parts.add(
+            isMostlyHeld
+                ? combiner -> combiner.addMember(member)
+                : combiner -> combiner.addComposition(member));
+      }
       byteCount += editBytes;
+      hasBacklog |= !fillsGap;
       hasSeparatePart = isSentAlone;
       return true;
     }
 
-    @Nullable Supplier<Difference> finish() {
-      if (parts.isEmpty()) {
-        return null;
+    private void endRun() {
+      if (!run.isEmpty()) {
+        hasBacklog |= policy.isBacklog(run);
+        List<Edit> ended = run;
+        if (parts.isEmpty()) {
+          firstRun = ended;
+        } else {
+          parts.add(combiner -> combiner.addEdits(ended));
+        }
+        run = new ArrayList<>();
       }
-      if (parts.size() == 1
-          && !precedesComposition
-          && parts.getFirst() instanceof Difference.Edits(List<Edit> run)
-          && ((hasSentComposition || isFull())
-              ? run.size() < policy.minEditCount()
-              : !policy.isBacklog(run))) {
-        return parts::getFirst;
-      }
-      hasSentComposition = true;
-      return parts.size() == 1 && parts.getFirst() instanceof Difference.Composition
-          ? parts::getFirst
-          : this::composeParts;
     }
 
-    private Difference composeParts() {
-      Composer composer = new Composer();
-      for (Difference part : parts) {
-        switch (part) {
-          case Difference.Edits(List<Edit> run) -> run.forEach(composer::addEdit);
-          case Difference.Composition composition ->
-              composer.addComposition(CompositionCodec.decompress(composition.bytes()));
+    /**
+     * Adds the steps to {@link #plannedSteps}. If live edits joined an adjacent composition, each
+     * hop would make a new one of newer edits, and the peers would never return to edits.
+     */
+    void planSteps() {
+      boolean composesEnds =
+          mayCompose
+              && (hasSentComposition
+                  || isFull()
+                  || hasBacklog
+                  || (!run.isEmpty() && policy.isBacklog(run)));
+      if (parts.isEmpty()) {
+        if (composesEnds && (precedesComposition || run.size() >= policy.minEditCount())) {
+          planComposition(List.of(), run);
+        } else {
+          planEdits(run);
+        }
+      } else if (composesEnds) {
+        planComposition(firstRun, run);
+      } else {
+        planEdits(firstRun);
+        planComposition(List.of(), precedesComposition ? run : List.of());
+        if (precedesComposition) {
+          return;
+        }
+        if (mayCompose) {
+          planEdits(run);
+        } else {
+          carriedRun = run;
         }
       }
-      return CompositionCodec.compress(composer.encode());
+    }
+
+    private void planEdits(List<Edit> stored) {
+      if (!stored.isEmpty()) {
+        plannedSteps.add(() -> new Difference.Edits(stored));
+      }
+    }
+
+    private void planComposition(List<Edit> before, List<Edit> after) {
+      if (before.isEmpty() && parts.isEmpty() && after.isEmpty()) {
+        return;
+      }
+      hasSentComposition = true;
+      plannedSteps.add(
+          () -> {
+            DifferenceCombiner combiner = new DifferenceCombiner();
+            combiner.addEdits(before);
+            parts.forEach(part -> part.accept(combiner));
+            combiner.addEdits(after);
+            return combiner.combineParts();
+          });
     }
   }
 }

@@ -8,7 +8,7 @@ import keel.core.Edit;
 import keel.core.Version;
 import keel.core.codec.EncodedComposition;
 import keel.storage.StoredEdits;
-import keel.storage.composition.CompositionCodec;
+import keel.storage.composition.CompositionBundle;
 import keel.storage.file.Failures;
 import keel.storage.segment.SiteRanges;
 
@@ -44,7 +44,9 @@ record EditBatches(StoredEdits edits, Version from, Version to, Runnable cancell
           switch (difference) {
             case Difference.Edits(List<Edit> run) -> Failures.run(() -> editConsumer.accept(run));
             case Difference.Composition composition ->
-                compositionConsumer.accept(CompositionCodec.decompress(composition.bytes()));
+                CompositionBundle.decode(composition.bytes())
+                    .members()
+                    .forEach(compositionConsumer);
           }
         });
   }

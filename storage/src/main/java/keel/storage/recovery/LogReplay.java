@@ -4,8 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 import keel.core.Edit;
 import keel.core.MalformedDataException;
-import keel.core.codec.EncodedComposition;
 import keel.core.document.Document;
+import keel.storage.composition.CompositionBundle;
 import keel.storage.composition.KeptCompositions;
 import keel.storage.file.Encodings;
 import keel.storage.file.Failures;
@@ -18,7 +18,7 @@ final class LogReplay {
   private final KeptCompositions keptCompositions;
 
   // The compositions that wait for their merge, their logs, and the edits that they add.
-  private final List<EncodedComposition> compositions = new ArrayList<>();
+  private final List<CompositionBundle> compositions = new ArrayList<>();
   private final List<LogContent> compositionLogs = new ArrayList<>();
   private final SiteRanges pendingGains = new SiteRanges();
 
@@ -59,7 +59,7 @@ final class LogReplay {
         });
   }
 
-  private void addPending(EncodedComposition composition, LogContent log) {
+  private void addPending(CompositionBundle composition, LogContent log) {
     compositions.add(composition);
     compositionLogs.add(log);
     SiteRanges gained = SiteRanges.subtract(composition.getRange().to(), document.getVersion());
@@ -72,11 +72,11 @@ final class LogReplay {
       return;
     }
     try {
-      document.startBulkMerge(compositions).mergeAndCommit();
+      document.startBulkMerge(CompositionBundle.listMembers(compositions)).mergeAndCommit();
     } catch (MalformedDataException e) { // Separate merges show which file is invalid.
       for (int index = 0; index < compositions.size(); index++) {
-        EncodedComposition composition = compositions.get(index);
-        runStep(compositionLogs.get(index), () -> document.merge(composition));
+        CompositionBundle bundle = compositions.get(index);
+        runStep(compositionLogs.get(index), () -> bundle.members().forEach(document::merge));
       }
     }
     compositions.clear();

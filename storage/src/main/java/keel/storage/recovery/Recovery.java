@@ -8,9 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.random.RandomGenerator;
-import keel.core.Difference;
 import keel.core.FixedVersion;
-import keel.core.codec.EncodedComposition;
 import keel.core.document.Document;
 import keel.storage.Manifest;
 import keel.storage.archive.ArchiveSegment;
@@ -19,7 +17,7 @@ import keel.storage.checkpoint.Checkpoint;
 import keel.storage.checkpoint.CheckpointCopy;
 import keel.storage.checkpoint.ConflictIndexFiles;
 import keel.storage.checkpoint.TableMirrors;
-import keel.storage.composition.CompositionCodec;
+import keel.storage.composition.CompositionBundle;
 import keel.storage.composition.KeptCompositions;
 import keel.storage.disk.Disk;
 import keel.storage.disk.DiskFile;
@@ -228,17 +226,15 @@ public record Recovery(
   }
 
   /** Adds the composition that starts {@code log}, if any, to {@code kept}, and returns it. */
-  public static Optional<EncodedComposition> keepComposition(
-      KeptCompositions kept, LogContent log) {
+  public static Optional<CompositionBundle> keepComposition(KeptCompositions kept, LogContent log) {
     return Optional.ofNullable(log.composition())
         .map(
             logged -> {
-              EncodedComposition composition = CompositionCodec.decompress(logged.bytes());
+              CompositionBundle composition = CompositionBundle.decode(logged.bytes());
               kept.addReceived(
                   log.index().getFormat().sequence() - 1,
                   SiteRanges.decode(logged.gained()),
-                  new Difference.Composition(
-                      composition.getRange(), composition.getEditCount(), logged.bytes()));
+                  composition.toDifference(logged.bytes()));
               return composition;
             });
   }

@@ -8,7 +8,7 @@ import keel.core.Edit;
 import keel.core.MalformedDataException;
 import keel.core.Version;
 import keel.storage.checkpoint.TableReplay;
-import keel.storage.composition.CompositionCodec;
+import keel.storage.composition.CompositionBundle;
 import keel.storage.disk.Disk;
 import keel.storage.file.FileNames;
 import keel.storage.repair.SalvageFile.Barrier;
@@ -70,7 +70,7 @@ final class TableRebuild {
     if (!hasGap
         && barrier.composition().length > 0
         && !barrier.required().isCoveredBy(replay.getVersion())) {
-      replay.mergeComposition(CompositionCodec.decompress(barrier.composition()));
+      CompositionBundle.decode(barrier.composition()).members().forEach(replay::mergeComposition);
     }
     hasGap |= !barrier.required().isCoveredBy(replay.getVersion());
   }

@@ -25,7 +25,7 @@ import keel.storage.checkpoint.CheckpointWriter;
 import keel.storage.checkpoint.ConflictIndexFiles;
 import keel.storage.checkpoint.ReplyIndex;
 import keel.storage.checkpoint.TableMirrors;
-import keel.storage.composition.CompositionCodec;
+import keel.storage.composition.CompositionBundle;
 import keel.storage.disk.Disk;
 import keel.storage.file.Failures;
 import keel.storage.log.WriteAheadLog;
@@ -391,7 +391,7 @@ final class Checkpointer {
       switch (next) {
         case Difference.Edits edits -> document.integrate(edits.edits());
         case Difference.Composition composition ->
-            document.merge(CompositionCodec.decompress(composition.bytes()));
+            CompositionBundle.decode(composition.bytes()).members().forEach(document::merge);
       }
     }
     if (document.hasPendingSteps()) {

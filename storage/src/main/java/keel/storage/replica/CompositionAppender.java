@@ -12,7 +12,7 @@ import keel.core.document.BulkMerge;
 import keel.storage.StorageEnvironment;
 import keel.storage.archive.EditHistory;
 import keel.storage.composition.BlockPipeline;
-import keel.storage.composition.CompositionCodec;
+import keel.storage.composition.CompositionBundle;
 import keel.storage.log.WriteAheadLog;
 import keel.storage.task.Tasks;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +26,7 @@ final class CompositionAppender {
   /** A composition that waits for its merge. */
   private static final class Request {
     final byte[] bytes;
-    final CompletableFuture<EncodedComposition> composition;
+    final CompletableFuture<CompositionBundle> composition;
 
     /** The request that directly follows, with no large edit between. */
     @Nullable Request next;
@@ -36,7 +36,7 @@ final class CompositionAppender {
     /** Whether a batch with this request has failed, perhaps because of another. */
     boolean hasFailedInBatch;
 
-    Request(byte[] bytes, CompletableFuture<EncodedComposition> composition) {
+    Request(byte[] bytes, CompletableFuture<CompositionBundle> composition) {
       this.bytes = bytes;
       this.composition = composition;
     }
@@ -79,8 +79,7 @@ final class CompositionAppender {
   /** Implements {@link keel.storage.Replica#mergeComposition}. */
   CompletableFuture<Void> mergeComposition(byte[] bytes) {
     Request request =
-        new Request(
-            bytes, Tasks.callOnWorker(environment, () -> CompositionCodec.decompress(bytes)));
+        new Request(bytes, Tasks.callOnWorker(environment, () -> CompositionBundle.decode(bytes)));
     if (lastRequest != null) {
       lastRequest.next = request;
     }
@@ -92,8 +91,8 @@ final class CompositionAppender {
 
   /** As {@link #mergeComposition}, but on this thread, so that a start shows the result at once. */
   CompletableFuture<Void> mergeImmediately(byte[] bytes) {
-    var received = new CompositionCommit.Received(CompositionCodec.decompress(bytes), bytes);
-    BulkMerge merge = replica.getDocument().startBulkMerge(received.composition());
+    var received = new CompositionCommit.Received(CompositionBundle.decode(bytes), bytes);
+    BulkMerge merge = replica.getDocument().startBulkMerge(received.composition().members());
     try {
       merge.mergeBlocks();
       return CompositionCommit.commitBatch(target, List.of(received), merge);
@@ -182,7 +181,7 @@ final class CompositionAppender {
                     new CompositionCommit.Received(request.composition.join(), request.bytes))
             .toList();
     return mergeOnFork(
-            received.stream().map(CompositionCommit.Received::composition).toList(),
+            CompositionCommit.listMembers(received),
             merge -> CompositionCommit.commitBatch(target, received, merge))
         .thenRun(() -> batch.forEach(request -> request.isMerged = true));
   }

@@ -4,7 +4,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import keel.core.Difference;
 import keel.core.codec.EncodedComposition;
 import keel.core.document.BulkMerge;
 import keel.storage.ReplicaListener;
@@ -12,6 +11,7 @@ import keel.storage.StorageEnvironment;
 import keel.storage.StorageException;
 import keel.storage.archive.EditHistory;
 import keel.storage.checkpoint.Checkpoint;
+import keel.storage.composition.CompositionBundle;
 import keel.storage.file.Failures;
 import keel.storage.log.LogFormat;
 import keel.storage.log.LoggedComposition;
@@ -36,7 +36,7 @@ final class CompositionCommit {
 
   /** A composition and the bytes that came. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  record Received(EncodedComposition composition, byte[] bytes) {}
+  record Received(CompositionBundle composition, byte[] bytes) {}
 
   /** A composition that has added {@code gained} after the log {@code sequence}. */
   private record Logged(Received received, SiteRanges gained, long sequence) {}
@@ -62,6 +62,10 @@ final class CompositionCommit {
   /** Commits {@code merge}, which has merged {@code batch}. One composition takes no other task. */
   static CompletableFuture<Void> commitBatch(Target target, List<Received> batch, BulkMerge merge) {
     return new CompositionCommit(target, batch, merge).runTask();
+  }
+
+  static List<EncodedComposition> listMembers(List<Received> batch) {
+    return CompositionBundle.listMembers(batch.stream().map(Received::composition).toList());
   }
 
   private CompletableFuture<Void> runTask() {
@@ -157,7 +161,6 @@ final class CompositionCommit {
   }
 
   private void addToHistory(Logged entry) {
-    EncodedComposition composition = entry.received.composition;
     byte[] gained = entry.gained.encode();
     target.edits.addUnsyncedEdits(entry.gained);
     target.history.addGap(new Checkpoint.Gap(entry.sequence, gained));
@@ -167,8 +170,7 @@ final class CompositionCommit {
         .addReceived(
             entry.sequence,
             entry.gained,
-            new Difference.Composition(
-                composition.getRange(), composition.getEditCount(), entry.received.bytes));
+            entry.received.composition.toDifference(entry.received.bytes));
     target.edits.countComposition(new LoggedComposition(gained, entry.received.bytes));
   }
 
@@ -177,7 +179,7 @@ final class CompositionCommit {
     try {
       replica
           .getDocument()
-          .startBulkMerge(logged.stream().map(entry -> entry.received.composition).toList())
+          .startBulkMerge(listMembers(logged.stream().map(Logged::received).toList()))
           .mergeAndCommit();
     } catch (RuntimeException e) {
       replica.fail(

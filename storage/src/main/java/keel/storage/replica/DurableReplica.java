@@ -276,7 +276,7 @@ public final class DurableReplica implements Replica {
       return new ComposingCursor(reader, environment);
     }
     return () ->
-        Tasks.callOnWorker(environment, () -> Optional.ofNullable(reader.readNextAsStored()))
+        Tasks.callOnWorker(environment, () -> Optional.ofNullable(reader.readNextForLag()))
             .<@Nullable Difference>thenApply(next -> next.orElse(null));
   }
 

@@ -124,12 +124,21 @@ public final class SiteRanges {
     }
   }
 
+  /** As {@link #addRange}, but also extends the range of {@code site} down to {@code from}. */
+  public void includeRange(long site, int from, int to) {
+    addRange(site, from, to);
+    Range range = ranges.get(site);
+    if (to > from && range != null) {
+      range.from = Math.min(range.from, from);
+    }
+  }
+
   public void addEdit(Edit edit) {
     addRange(edit.site(), edit.firstCounter() - 1, edit.lastCounter());
   }
 
   /** Returns whether {@code site} has no range, or one that ends at {@code counter}. */
-  public boolean isContinuedAt(long site, int counter) {
+  private boolean isContinuedAt(long site, int counter) {
     Range range = ranges.get(site);
     return range == null || range.to == counter;
   }
