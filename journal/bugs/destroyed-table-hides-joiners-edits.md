@@ -31,3 +31,13 @@
 - **Dropped:** At least 192 KB of recent history in every join. It would cover the tester's small manual, but a large one already gets 4 MB and has the same limit beyond that.
 - **Test:** `TableSpareTest.editsBehindLostOnesAreListedAndMergedOnRequestUnlessTheyNameOne`.
 - Seed 420019317 passes since received edits are mirrored. That changed its schedule, so it is no evidence that this cause is gone.
+
+## The edits that only the source held
+
+- **Cause:** The option that was dropped above was dropped wrongly. The edits that a lost source alone held are its latest ones, and a join of a manual under 192 KB brought none of them, only their state.
+  A large manual was protected by the 4 MB of its join, and a small one not at all.
+- **Fix:** Every join brings at least the latest 192 KB of edits (`CompositionPolicy.minJoinHistoryBytes`). They are in the archive before the join counts, so the repair reapplies them, then the joiner's own edits, and passes both on.
+- **Rejected:** Bringing exactly what the source's receipts show no third peer to hold has no bound for a manual's second peer, and a source may have no receipt. This was reasoned, not built.
+- **Cost:** Up to 192 KB before compression move from the history download into the join.
+- **Test:** `TableSpareTest.ownEditsSurviveADestroyedTableWithTheRecentEditsOfALostSource`, with an adjacent insert, a relabel of the source's node and a deletion. The other storage tests and the simulator set the minimum to 0, to keep their history gaps.
+- **Still open:** The source alone held an edit that is older than that history, and both copies of the table are destroyed. No disk then has that edit. Showing the later ones would break P3, so they are only listed, or merged on request.

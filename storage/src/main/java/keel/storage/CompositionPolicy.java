@@ -13,12 +13,24 @@ import keel.core.Edit;
  * @param maxEditBytes the size of the edits at which a composition ends, and of the kept
  *     compositions that are combined at most
  * @param minWorkerNodeCount a local edit that inserts fewer nodes is built on the owner thread
+ * @param minJoinHistoryBytes a join brings the latest edits up to this size, however small the
+ *     state
  */
 public record CompositionPolicy(
-    int minEditCount, int minBacklogMillis, int maxEditBytes, int minWorkerNodeCount) {
+    int minEditCount,
+    int minBacklogMillis,
+    int maxEditBytes,
+    int minWorkerNodeCount,
+    int minJoinHistoryBytes) {
 
   public static final CompositionPolicy DEFAULT =
-      new CompositionPolicy(256, 2000, 1536 << 10, 2000);
+      new CompositionPolicy(256, 2000, 1536 << 10, 2000, 192 << 10);
+
+  /** Creates a policy under which the join of a small state leaves all edits as a history gap. */
+  public CompositionPolicy(
+      int minEditCount, int minBacklogMillis, int maxEditBytes, int minWorkerNodeCount) {
+    this(minEditCount, minBacklogMillis, maxEditBytes, minWorkerNodeCount, 0);
+  }
 
   /** Returns whether {@code edits}, which are in causal order, are enough for a composition. */
   public boolean isBacklog(List<Edit> edits) {

@@ -16,7 +16,15 @@ public final class TestRuntime {
   final ArrayDeque<Runnable> syncTasks = new ArrayDeque<>();
   public final List<Runnable> workerTasks = new ArrayList<>();
   public final SplittableRandom random;
-  public CompositionPolicy compositionPolicy = CompositionPolicy.DEFAULT;
+
+  /** Has no {@code minJoinHistoryBytes}, so that a few edits give a joiner a history gap. */
+  public CompositionPolicy compositionPolicy =
+      new CompositionPolicy(
+          CompositionPolicy.DEFAULT.minEditCount(),
+          CompositionPolicy.DEFAULT.minBacklogMillis(),
+          CompositionPolicy.DEFAULT.maxEditBytes(),
+          CompositionPolicy.DEFAULT.minWorkerNodeCount());
+
   public long nowMillis = 1_800_000_000_000L;
 
   public TestRuntime(long seed) {

@@ -18,7 +18,8 @@ import keel.storage.table.TableStore;
 
 /**
  * The latest edits of a checkpoint, which travel with it. Without them, a joiner could give a peer
- * that lacks one of them only its whole state.
+ * that lacks one of them only its whole state. They are also the edits that the source alone may
+ * hold, and on which the joiner's own edits depend if it must join again.
  *
  * @param edits end with those of {@code store}, or later ones, and have no gap
  * @param maxBytes bounds the uncompressed size
@@ -29,16 +30,17 @@ public record RecentHistory(TableStore store, StoredEdits edits, long maxBytes) 
 
   private static final int STATE_BYTES_PER_HISTORY_BYTE = 4;
 
-  /** A state that is no larger than one large edit is cheap to send, and gets no history. */
+  /** Bounds the history by a share of the state's size, so that it adds little to a join. */
   public RecentHistory(TableStore store, StoredEdits edits, CompositionPolicy policy) {
     this(
         store,
         edits,
-        Math.min(
-            MAX_BYTES,
+        Math.clamp(
             (store.listTables().stream().mapToLong(RecordTable::getSize).sum()
                     - policy.getLargeEditBytes())
-                / STATE_BYTES_PER_HISTORY_BYTE));
+                / STATE_BYTES_PER_HISTORY_BYTE,
+            policy.minJoinHistoryBytes(),
+            MAX_BYTES));
   }
 
   static List<Edit> decodeEdits(byte[] body) {

@@ -21,6 +21,7 @@ import keel.core.Operation;
 import keel.core.Position;
 import keel.core.document.Document;
 import keel.simulateddisk.MemoryDisk;
+import keel.storage.CompositionPolicy;
 import keel.storage.Fixtures;
 import keel.storage.Replica;
 import keel.storage.TestRuntime;
@@ -63,6 +64,29 @@ class TableSpareTest {
     Id edit = runtime.await(Fixtures.submitInsert(author, "received", null)).edit();
 
     assertThat(rejoinAfterTableLoss(author).getDocument().getVersion().contains(edit)).isTrue();
+  }
+
+  /** The source is lost, and {@link #origin} lacks the edits that it had made or received. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 300})
+  void ownEditsSurviveADestroyedTableWithTheRecentEditsOfALostSource(int sourceEditCount)
+      throws IOException {
+    runtime.compositionPolicy = CompositionPolicy.DEFAULT;
+    Replica source = join(runtime, origin, new MemoryDisk());
+    Fixtures.sendEdits(runtime, laptop, source);
+    saveInserts(runtime, source, sourceEditCount);
+    Id node = runtime.await(Fixtures.submitInsert(source, "source", null)).created().getFirst();
+    MemoryDisk joinerDisk = new MemoryDisk();
+    Replica joiner = join(runtime, source, joinerDisk);
+    saveInserts(runtime, joiner, 1);
+    save(runtime, joiner, new Operation.Relabel(node, "Dependent"));
+    save(runtime, joiner, new Operation.Delete(Fixtures.getChapter(joiner, 1)));
+
+    Replica rejoined = join(runtime, origin, destroyTableAndRepair(joinerDisk));
+    Fixtures.sendEdits(runtime, rejoined, origin);
+
+    assertThat(dump(rejoined.getDocument())).isEqualTo(dump(joiner.getDocument()));
+    assertThat(dump(origin.getDocument())).isEqualTo(dump(joiner.getDocument()));
   }
 
   @Test
