@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import keel.core.MalformedDataException;
 import keel.core.composition.NodeDelta;
@@ -16,12 +17,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads consecutive compositions as if they were one, so that a merge reads and writes each record
  * once. One task for each composition validates it and fills a {@link DeltaBuffer}. A block then
- * has the net steps of all compositions on its nodes. See journal/combined-merge.md.
+ * has the net steps of all compositions on its nodes. See journal/combined-merge.md. It also
+ * divides a whole state, which arrives as one block.
  */
 public final class CombiningDecoder implements BlockDecoder {
   private final List<EncodedComposition> compositions;
   private final SiteTable sites;
   private final @Nullable VersionVector startVersion;
+  private final Predicate<NodeDelta> filter;
   private final DeltaBuffer[] buffers;
   private @Nullable Index index;
 
@@ -34,6 +37,19 @@ public final class CombiningDecoder implements BlockDecoder {
       List<EncodedComposition> compositions,
       SiteTable sites,
       @Nullable VersionVector startVersion) {
+    this(compositions, sites, startVersion, _ -> true);
+  }
+
+  /**
+   * As above. The preparation tasks pass each delta to {@code filter}, which may change it, and
+   * keep only those that it accepts.
+   */
+  public CombiningDecoder(
+      List<EncodedComposition> compositions,
+      SiteTable sites,
+      @Nullable VersionVector startVersion,
+      Predicate<NodeDelta> filter) {
+    this.filter = filter;
     this.compositions = compositions;
     this.sites = sites;
     this.startVersion = startVersion;
@@ -70,7 +86,12 @@ public final class CombiningDecoder implements BlockDecoder {
     CompositionDecoder decoder = new CompositionDecoder(composition, sites, version);
     DeltaBuffer buffer = new DeltaBuffer(composition.getClock());
     while (decoder.hasRemainingBlocks()) {
-      decoder.readBlock(buffer::addDelta);
+      decoder.readBlock(
+          delta -> {
+            if (filter.test(delta)) {
+              buffer.addDelta(delta);
+            }
+          });
     }
     buffer.finishSlab();
     return buffer;

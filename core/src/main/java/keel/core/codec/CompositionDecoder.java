@@ -59,7 +59,6 @@ public final class CompositionDecoder implements BlockDecoder {
 
   @Override
   public void readBlock(Consumer<NodeDelta> consumer) {
-    List<NodeDelta> deltas = new ArrayList<>();
     try {
       for (int step = input.readStep(); step != CompositionModel.END_BLOCK; ) {
         NodeDelta delta = readNode(step);
@@ -67,14 +66,13 @@ public final class CompositionDecoder implements BlockDecoder {
           step = input.readStep();
         } while (addStep(delta, step));
         delta.normalize();
-        deltas.add(delta);
+        consumer.accept(delta);
       }
     } catch (IndexOutOfBoundsException e) {
       throw createColumnError(e);
     }
     remainingBlockCount--;
     checkEnd();
-    deltas.forEach(consumer);
   }
 
   private void checkEnd() {

@@ -18,9 +18,9 @@ import keel.core.state.VersionVector;
 /**
  * A composed operation in the form that peers exchange: the net steps of the edits in a range,
  * grouped by node. The nodes are divided into blocks in a {@link BlockOrder}; a whole state is one
- * block. The columns are the header, the steps of the {@link StepEncoder}, and the strings of the
- * {@link TextEncoder}. Formats 2 to 4 have the same header and more columns; see {@link
- * FormatFourStepDecoder}. Immutable.
+ * block, which its receiver divides. The columns are the header, the steps of the {@link
+ * StepEncoder}, and the strings of the {@link SegmentedTextEncoder}. Formats 2 to 4 have the same
+ * header and more columns; see {@link FormatFourStepDecoder}. Immutable.
  *
  * <p>Layout of the header: the edit count; if that is 0, whether the state is provisional; the
  * highest timestamp; the counted sites; the counted symbols; the block count; and any {@link

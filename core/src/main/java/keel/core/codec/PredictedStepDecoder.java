@@ -25,7 +25,7 @@ final class PredictedStepDecoder extends StepDecoder {
   }
 
   private final SymbolDecoder input;
-  private final TextDecoder text;
+  private final SegmentedTextDecoder text;
 
   /** By the number that the {@link IdPredictor} uses, the index of a site. */
   private final int[] siteIndexes;
@@ -45,7 +45,7 @@ final class PredictedStepDecoder extends StepDecoder {
   PredictedStepDecoder(EncodedComposition composition, List<CounterRange> ranges) {
     super(composition);
     input = new SymbolDecoder(composition.getColumns().get(EncodedComposition.STEP_COLUMN));
-    text = new TextDecoder(composition.getColumns().get(EncodedComposition.TEXT_COLUMN));
+    text = new SegmentedTextDecoder(composition.getColumns().get(EncodedComposition.TEXT_COLUMN));
     siteIndexes = new int[ranges.size() + 1];
     for (int number = 1; number < siteIndexes.length; number++) {
       siteIndexes[number] = ranges.get(number - 1).siteIndex();

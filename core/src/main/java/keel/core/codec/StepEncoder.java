@@ -26,7 +26,7 @@ final class StepEncoder extends EntryEncoder {
   private static final int MIN_RELATIVE_NUMBER = 4;
 
   private final SymbolEncoder output = new SymbolEncoder();
-  private final TextEncoder text = new TextEncoder();
+  private final SegmentedTextEncoder text = new SegmentedTextEncoder();
   private final SymbolTable symbols = new SymbolTable();
 
   /** In the order of the header. The sites without composed edits are last. */
@@ -76,6 +76,7 @@ final class StepEncoder extends EntryEncoder {
 
   /** Writes the normalized steps on one node. */
   void writeNode(NodeDelta delta) {
+    text.finishSegmentIfFull();
     clearPreviousKey();
     if (delta.creation == null) {
       writeStep(CompositionModel.SELECT_NODE);

@@ -49,6 +49,7 @@ final class TextDecoder {
   private final Int2ObjectOpenHashMap<int[]> groupsByKey = new Int2ObjectOpenHashMap<>();
 
   private int history;
+  private int remainingStringCount;
 
   /** Decodes all strings. */
   TextDecoder(byte[] column) {
@@ -58,6 +59,7 @@ final class TextDecoder {
     for (int count = column.length == 0 ? 0 : readHeaderNumber(); count > 0; count--) {
       readGroup();
     }
+    remainingStringCount = starts.size();
     starts.add(output.position);
     input.checkEnd();
   }
@@ -68,12 +70,13 @@ final class TextDecoder {
     if (group == null || group[0] == group[1]) {
       throw createError("has fewer strings than its steps name");
     }
+    remainingStringCount--;
     int start = starts.getInt(group[0]++);
     return new String(output.bytes, start, starts.getInt(group[0]) - start, StandardCharsets.UTF_8);
   }
 
   boolean hasRemaining() {
-    return groupsByKey.values().stream().anyMatch(group -> group[0] < group[1]);
+    return remainingStringCount > 0;
   }
 
   private int readHeaderNumber() {

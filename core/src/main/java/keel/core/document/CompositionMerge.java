@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 public final class CompositionMerge {
   /** The validated steps of one block. */
   public static final class Block {
-    private final List<NodeDelta> deltas = new ArrayList<>();
+    final List<NodeDelta> deltas = new ArrayList<>();
 
     private Block() {}
   }
@@ -41,6 +41,12 @@ public final class CompositionMerge {
 
   /** By site index, the composed edits that the state held before. */
   private final Int2ObjectMap<CounterRange> held = new Int2ObjectOpenHashMap<>();
+
+  /**
+   * Whether the preparation transforms a whole state. Only the steps that the fork lacks then take
+   * memory, and form the blocks.
+   */
+  private final boolean isStateReduced;
 
   private final BlockDecoder decoder;
 
@@ -68,12 +74,23 @@ public final class CompositionMerge {
           .filter(request -> header.version.contains(request.edit()))
           .forEach(header.requests::addRequest);
     }
-    boolean isCombined = compositions.size() > 1;
-    decoder =
-        isCombined
-            ? new CombiningDecoder(compositions, header.sites, startVersion)
-            : new CompositionDecoder(compositions.getFirst(), header.sites, header.version);
-    namedNodes = isCombined ? null : new Long2LongOpenHashMap();
+    // An incomplete document applies all steps at once, so blocks would save no memory.
+    isStateReduced = compositions.getFirst().getEditCount() == 0 && header.isComplete();
+    if (isStateReduced) {
+      decoder = new CombiningDecoder(compositions, header.sites, startVersion, this::reduceNode);
+    } else if (compositions.size() > 1) {
+      decoder = new CombiningDecoder(compositions, header.sites, startVersion);
+    } else {
+      decoder = new CompositionDecoder(compositions.getFirst(), header.sites, header.version);
+    }
+    namedNodes = decoder instanceof CombiningDecoder ? null : new Long2LongOpenHashMap();
+  }
+
+  /** Transforms one node of a whole state, and returns whether any of its steps remains. */
+  private boolean reduceNode(NodeDelta delta) {
+    fork.compositions.transform(delta, held);
+    fork.nodes.commit(); // Evicts the node that was read.
+    return !delta.isEmpty();
   }
 
   /** Adds the sites that {@code composition} starts to {@code header}, since a fork cannot. */
@@ -117,7 +134,9 @@ public final class CompositionMerge {
     List<NodeDelta> deltas = new ArrayList<>();
 
     for (Block block = blocks.get(); block != null; block = blocks.get()) {
-      block.deltas.forEach(delta -> fork.compositions.transform(delta, held));
+      if (!isStateReduced) {
+        block.deltas.forEach(delta -> fork.compositions.transform(delta, held));
+      }
       deltas.addAll(block.deltas);
       // A state between two blocks may need a node that an incomplete document lacks.
       if (header.isComplete()) {

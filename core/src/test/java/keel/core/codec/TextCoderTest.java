@@ -8,6 +8,7 @@ import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import keel.core.ByteReader;
 import keel.core.MalformedDataException;
 import org.junit.jupiter.api.Test;
 
@@ -63,6 +64,29 @@ class TextCoderTest {
       assertThat(decoder.hasRemaining()).isFalse();
       assertThatThrownBy(() -> decoder.readString(0)).isInstanceOf(MalformedDataException.class);
     }
+  }
+
+  @Test
+  void longTextIsDividedIntoSegments() {
+    String string = "Open valve ".repeat(SegmentedTextEncoder.MAX_SEGMENT_LENGTH / 40);
+    SegmentedTextEncoder encoder = new SegmentedTextEncoder();
+    for (int index = 0; index < 9; index++) {
+      encoder.finishSegmentIfFull();
+      encoder.writeString(string + index, index % 3);
+    }
+    byte[] column = encoder.finish();
+
+    int segmentCount = 0;
+    for (ByteReader reader = new ByteReader(column); reader.hasRemaining(); segmentCount++) {
+      reader.advance(reader.readCount());
+    }
+    assertThat(segmentCount).isEqualTo(3);
+    SegmentedTextDecoder decoder = new SegmentedTextDecoder(column);
+    for (int index = 0; index < 9; index++) {
+      assertThat(decoder.hasRemaining()).isTrue();
+      assertThat(decoder.readString(index % 3)).isEqualTo(string + index);
+    }
+    assertThat(decoder.hasRemaining()).isFalse();
   }
 
   @Test

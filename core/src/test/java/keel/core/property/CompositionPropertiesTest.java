@@ -266,6 +266,28 @@ class CompositionPropertiesTest {
     assertEqualsDelivery(replica.document, listEdits(history.replicas.getLast().log));
   }
 
+  /** The receiver misses enough steps for several blocks, and has concurrent edits. */
+  @Test
+  void stateThatItsReceiverDividesEqualsItsEdits() {
+    RandomHistory.forEachSeed(
+        12,
+        history -> {
+          history.runSteps(60);
+          Replica receiver = history.replicas.removeFirst();
+          history.runSteps(900);
+          Replica source = history.replicas.getFirst();
+          for (int count = 0; count < 20; count++) {
+            history.editRandomly(receiver);
+          }
+          List<Edit> edits = listEdits(receiver.log);
+          edits.addAll(listEdits(receiver.listMissing(source)));
+
+          receiver.document.mergeState(source.document.createSnapshot());
+
+          assertEqualsDelivery(receiver.document, edits);
+        });
+  }
+
   @Test
   void stateWithoutTheMemoryAreaIsNotComposed() {
     RandomHistory history = new RandomHistory(0, false);
