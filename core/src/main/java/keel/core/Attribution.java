@@ -1,5 +1,6 @@
 package keel.core;
 
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -7,16 +8,40 @@ import org.jspecify.annotations.Nullable;
  *
  * @param keyId names the key of the signed-in person, and so that person; only the peer can set it
  * @param deviceId the start of the id of the device on which that person was signed in
+ * @param site that of the edit or release which names {@code keyId}; 0 in an annotation, which no
+ *     release before 0.4.0 could write
  */
-public record Attribution(String name, @Nullable String keyId, String deviceId) {
+public record Attribution(String name, @Nullable String keyId, String deviceId, long site) {
   private static final String SEPARATOR = "\u001f";
+  private static final Pattern SITE_PATTERN = Pattern.compile("[0-9a-f]{1,16}");
 
-  /** Reverses {@link #encode}. Any other text is an unverified name. */
+  public Attribution(String name, @Nullable String keyId, String deviceId) {
+    this(name, keyId, deviceId, 0);
+  }
+
+  /** Reverses {@link #encode} and {@link #appendSite}. Any other text is an unverified name. */
   public static Attribution parse(String encoded) {
     String[] fields = encoded.split(SEPARATOR, -1);
+    if (fields.length == 4 && SITE_PATTERN.matcher(fields[3]).matches()) {
+      return new Attribution(
+          fields[0], fields[1], fields[2], Long.parseUnsignedLong(fields[3], 16));
+    }
     return fields.length == 3
         ? new Attribution(fields[0], fields[1], fields[2])
         : new Attribution(encoded, null, "");
+  }
+
+  /**
+   * Adds {@code site}, which has stored the author field {@code stored}, if that names a key.
+   * Releases before 0.4.0 stored any text there, so only the site can prove a sign-in.
+   */
+  public static String appendSite(String stored, long site) {
+    if (!stored.contains(SEPARATOR)) {
+      return stored;
+    }
+    return stored.split(SEPARATOR, -1).length == 3
+        ? stored + SEPARATOR + Long.toHexString(site)
+        : encodeUnverified(stored);
   }
 
   /** Returns the author field of an edit. */

@@ -83,7 +83,12 @@ public record Edit(
     return Attribution.parse(getEncodedAuthor());
   }
 
+  /** Returns the author field after {@link Attribution#appendSite}. */
   public String getEncodedAuthor() {
+    return Attribution.appendSite(getStoredAuthor(), site);
+  }
+
+  public String getStoredAuthor() {
     return new ByteReader(bytes, authorOffset, bytes.length).readString();
   }
 

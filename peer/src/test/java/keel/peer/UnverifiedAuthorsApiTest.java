@@ -3,6 +3,9 @@ package keel.peer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import keel.core.Attribution;
@@ -12,7 +15,8 @@ import keel.storage.EditReceipt;
 import keel.storage.Replica;
 import keel.storage.directory.DataDirectory;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What was edited and released without a sign-in, once the manual has people. */
 class UnverifiedAuthorsApiTest extends PeopleFixture {
@@ -27,30 +31,70 @@ class UnverifiedAuthorsApiTest extends PeopleFixture {
     assertThat(peer.sendGet("/audit").body()).contains(name + " (unverified)");
   }
 
-  /** See journal/bugs/old-release-forges-verified-author.md. */
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void authorThatAnEarlierReleaseSavedUnfilteredIsUnverified() throws Exception {
-    enrolPerson(peer, addPerson("Ada", "author"));
+  /** The laptop runs an earlier release, while the first peer has people. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", "\u001f0"})
+  void authorThatAnEarlierReleaseSavedUnfilteredIsUnverified(String suffix) throws Exception {
+    Path laptopDirectory = directory.resolve("laptop");
+    PeerFixture.startPeer(laptopDirectory, peer.getInvitation()).close();
+    JsonNode person = addPerson("Ada", "author");
+    String token = enrolPerson(peer, person);
+    String ownEdit = postAs(peer, token, "/edits", INSERT).getJson().get("edit").asText();
     JsonNode key =
         peer.sendGet("/people").getJson().at("/items/0/credentials").findParents("device").stream()
             .filter(credential -> credential.get("kind").asText().equals("key"))
             .findFirst()
             .orElseThrow();
     String keyId = key.get("id").asText().replace("-", "").substring(0, 16);
+    String device = key.get("device").asText().substring(0, 8);
+    Id edit =
+        saveUnfiltered(laptopDirectory, new Attribution("Ada", keyId, device).encode() + suffix);
+
+    try (PeerFixture laptop = PeerFixture.startPeer(laptopDirectory, peer.getInvitation())) {
+      peer.waitUntilIdentical(laptop);
+      enrolPerson(laptop, person);
+      peer.waitUntilIdentical(laptop);
+      for (PeerFixture reader : List.of(peer, laptop)) {
+        PeerFixture.waitUntil(
+            "the history", () -> reader.getStatus().get("hasHistory").asBoolean());
+        assertThat(getAuthor(reader, edit.toString()))
+            .isEqualTo(
+                suffix.isEmpty()
+                    ? "Ada (unverified)"
+                    : "Ada %s %s 0 (unverified)".formatted(keyId, device));
+        assertThat(getAuthor(reader, ownEdit)).isEqualTo("Ada (verified on " + device + ")");
+      }
+    }
+  }
+
+  @Test
+  void authorStaysVerifiedAfterTheManifestOfABackupChangesTheDeviceId() throws Exception {
+    String token = enrolPerson(peer, addPerson("Ada", "author"));
+    String earlier = postAs(peer, token, "/edits", INSERT).getJson().get("edit").asText();
     peer.close();
-    Id edit = saveUnfiltered(new Attribution("Ada", keyId, "01234567").encode());
+    Manuals.copyManual(directory.resolve("first"), directory.resolve("backup"));
+    Files.copy(
+        directory.resolve("backup/manifest"),
+        directory.resolve("first/manifest"),
+        StandardCopyOption.REPLACE_EXISTING);
     peer = PeerFixture.startPeer(directory.resolve("first"), null);
 
-    assertThat(peer.sendGet("/edits/" + edit + "/origin").getJson().get("author").asText())
-        .isEqualTo("Ada (unverified)");
+    String later = postAs(peer, token, "/edits", INSERT).getJson().get("edit").asText();
+
+    assertThat(getAuthor(peer, later))
+        .startsWith("Ada (verified on ")
+        .isEqualTo(getAuthor(peer, earlier));
+  }
+
+  private static String getAuthor(PeerFixture reader, String edit) throws Exception {
+    return reader.sendGet("/edits/" + edit + "/origin").getJson().get("author").asText();
   }
 
   /** Saves an edit as release 0.3.0 does, whose API passes on any {@code author}. */
-  private Id saveUnfiltered(String author) {
+  private static Id saveUnfiltered(Path dataDirectory, String author) {
     PeerThreads threads = new PeerThreads();
     try {
-      DataDirectory data = new DataDirectory(directory.resolve("first"));
+      DataDirectory data = new DataDirectory(dataDirectory);
       Replica replica =
           CompletableFuture.supplyAsync(() -> data.open(threads.getStorageEnvironment()), threads)
               .join();

@@ -69,6 +69,6 @@ public final class EditSplitter implements StepSink {
   }
 
   private void finishPart(int lastCounter) {
-    parts.add(encoder.finish(lastCounter, whole.wallClockMillis(), whole.getEncodedAuthor()));
+    parts.add(encoder.finish(lastCounter, whole.wallClockMillis(), whole.getStoredAuthor()));
   }
 }

@@ -35,7 +35,7 @@ public final class Releases {
                     new Release(
                         sites.unpack(marker.id()),
                         marker.name(),
-                        marker.author(),
+                        Attribution.appendSite(marker.author(), sites.unpack(marker.id()).site()),
                         marker.timeMillis(),
                         marker.versionDigest(),
                         marker.sha256(),

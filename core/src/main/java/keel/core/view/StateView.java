@@ -282,6 +282,10 @@ public abstract class StateView implements DocumentView {
     return lookUp(getRootId()).getList(EntryKind.STATEMENT).size();
   }
 
+  public final RootStatements indexStatements() {
+    return new RootStatements(lookUp(getRootId()).getList(EntryKind.STATEMENT), header.sites);
+  }
+
   /** Returns the signed statements of the manual. */
   public final List<String> listStatements() {
     return lookUp(getRootId()).<Entry.Statement>getList(EntryKind.STATEMENT).stream()

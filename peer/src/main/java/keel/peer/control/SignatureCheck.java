@@ -18,7 +18,7 @@ public final class SignatureCheck {
    * demotion has made invalid is no damage.
    */
   public static List<String> listProblems(UUID manualId, StateView state) {
-    People people = new People(manualId).withStatements(state.listStatements());
+    People people = new People(manualId).withState(state);
     List<String> problems = new ArrayList<>();
     for (Statement statement : people.listStatements(_ -> true)) {
       if (!people.isAuthentic(statement)) {

@@ -109,7 +109,7 @@ public abstract class StateReader {
       empty = new People(directory.requireManifest().manualId());
       emptyPeople = empty;
     }
-    return empty.withStatements(snapshot.listStatements());
+    return empty.withState(snapshot);
   }
 
   /** Returns whether this peer holds all that it needs to open {@code release}. */

@@ -22,6 +22,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import keel.core.Attribution;
 import keel.core.Id;
+import keel.core.StatementRecorders;
+import keel.core.view.StateView;
 import keel.storage.StoredManual;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +51,7 @@ public final class People {
   private record ValidityKey(UUID statementId, int depth) {}
 
   private final UUID manualId;
+  private final StatementRecorders recorders;
   private final Map<String, Statement> statementsByEncoding;
   private final Map<UUID, Statement> statementsById = new HashMap<>();
   private final Map<String, Statement> statementsByShortId = new HashMap<>();
@@ -66,14 +69,16 @@ public final class People {
 
   /** Creates the people of a manual that has no statement. */
   public People(UUID manualId) {
-    this(manualId, Map.of(), new ConcurrentHashMap<>());
+    this(manualId, (_, _) -> false, Map.of(), new ConcurrentHashMap<>());
   }
 
   private People(
       UUID manualId,
+      StatementRecorders recorders,
       Map<String, Statement> statementsByEncoding,
       Map<UUID, Boolean> signatureResults) {
     this.manualId = manualId;
+    this.recorders = recorders;
     this.statementsByEncoding = statementsByEncoding;
     this.signatureResults = signatureResults;
     for (Statement statement :
@@ -98,15 +103,24 @@ public final class People {
 
   /** Returns the people of a stopped peer. */
   public static People readFrom(StoredManual manual) {
-    return new People(manual.manifest().manualId())
-        .withStatements(manual.document().listStatements());
+    return new People(manual.manifest().manualId()).withState(manual.document());
+  }
+
+  /** Returns the people after adding the statements of {@code state}, whose authors it verifies. */
+  public People withState(StateView state) {
+    return withRecorders(state.indexStatements()).withStatements(state.listStatements());
+  }
+
+  /** Without {@code newRecorders}, the author of no edit or release is verified. */
+  public People withRecorders(StatementRecorders newRecorders) {
+    return new People(manualId, newRecorders, statementsByEncoding, signatureResults);
   }
 
   /** Returns the people after adding {@code encodedStatements}. Malformed ones have no effect. */
   public People withStatements(Collection<String> encodedStatements) {
     Map<String, Statement> union = new HashMap<>(statementsByEncoding);
     encodedStatements.forEach(encoded -> union.computeIfAbsent(encoded, Statement::decode));
-    return new People(manualId, union, signatureResults);
+    return new People(manualId, recorders, union, signatureResults);
   }
 
   UUID getManualId() {
@@ -185,12 +199,23 @@ public final class People {
    */
   public String formatAuthor(String encodedAuthor) {
     Attribution attribution = Attribution.parse(encodedAuthor);
-    Statement key =
-        attribution.keyId() == null ? null : statementsByShortId.get(attribution.keyId());
+    Statement key = findKey(attribution);
     boolean isKeyValid = key != null && isValid(key);
     // An edit has no position among the statements, so it may be from after the cancellation.
     return attribution.formatLabel(isKeyValid, /* hasPeople= */ hasGrants())
         + (key != null && isKeyValid && isCancelledByKey(key) ? " (key since cancelled)" : "");
+  }
+
+  /**
+   * Returns the key that {@code attribution} names, if its device had recorded that key. The device
+   * then ran 0.4.0 or later, which stores a key only for a sign-in.
+   */
+  @Nullable Statement findKey(Attribution attribution) {
+    Statement key = statementsByShortId.get(attribution.keyId());
+    return key != null
+            && (attribution.site() == 0 || recorders.hasRecorded(attribution.site(), key.encoded()))
+        ? key
+        : null;
   }
 
   /** An enrolment cancels a key on its own computer, which refuses that key's edits at once. */
@@ -217,7 +242,7 @@ public final class People {
 
   /** Returns the id of the person whom {@code encodedAuthor} verifies, or null. */
   public @Nullable String findAuthorId(String encodedAuthor) {
-    Statement key = statementsByShortId.get(Attribution.parse(encodedAuthor).keyId());
+    Statement key = findKey(Attribution.parse(encodedAuthor));
     return key != null && key.claim() instanceof Claim.Credential credential && isValid(key)
         ? credential.personId()
         : null;

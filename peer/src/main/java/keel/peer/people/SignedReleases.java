@@ -36,7 +36,9 @@ public record SignedReleases(Releases releases, People people) {
   /** Returns the author of {@code release} as the caption of an export names them. */
   public String formatIssuer(Release release) {
     Attribution author = Attribution.parse(release.encodedAuthor());
-    return author.keyId() == null ? people.formatAuthor(release.encodedAuthor()) : author.name();
+    return people.findKey(author) == null
+        ? people.formatAuthor(release.encodedAuthor())
+        : author.name();
   }
 
   /** Returns the first valid withdrawal of {@code release}, or null. */

@@ -53,7 +53,7 @@ class InMemorySite implements StoredEdits {
   }
 
   People readPeople() {
-    return emptyPeople.withStatements(document.listStatements());
+    return emptyPeople.withState(document);
   }
 
   Approvals readApprovals() {

@@ -45,7 +45,7 @@ public final class UndoHistory {
 
   /** Records an edit once it is committed. */
   public void addEdit(Edit edit, byte[] inverses) {
-    setAuthor(new Id(edit.site(), edit.firstCounter()), edit.getEncodedAuthor());
+    setAuthor(new Id(edit.site(), edit.firstCounter()), edit.getStoredAuthor());
     addInverses(edit.getId(), inverses);
   }
 

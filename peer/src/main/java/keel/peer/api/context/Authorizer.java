@@ -3,6 +3,9 @@ package keel.peer.api.context;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
 import keel.core.Attribution;
+import keel.core.Operation;
+import keel.core.document.Document;
+import keel.core.view.RootStatements;
 import keel.formats.json.Json;
 import keel.peer.access.AccessException;
 import keel.peer.http.AccessGuard;
@@ -37,11 +40,18 @@ public final class Authorizer {
   private final SignIns signIns;
   private People people;
   private int statementCount;
+  private int siteCount;
+
+  /** Workers read it through {@link #people}. It is replaced for each new site or statement. */
+  private volatile RootStatements recorders;
 
   public Authorizer(Replica replica, DataDirectory directory) {
     this.replica = replica;
     signIns = new SignIns(directory);
-    people = new People(replica.getManifest().manualId());
+    recorders = replica.getDocument().indexStatements();
+    people =
+        new People(replica.getManifest().manualId())
+            .withRecorders((site, statement) -> recorders.hasRecorded(site, statement));
   }
 
   public SignIns getSignIns() {
@@ -49,8 +59,14 @@ public final class Authorizer {
   }
 
   public People getPeople() {
-    if (replica.getDocument().countStatements() != statementCount) {
-      List<String> statements = replica.getDocument().listStatements();
+    Document document = replica.getDocument();
+    boolean hasNewStatements = document.countStatements() != statementCount;
+    if (hasNewStatements || document.header.sites.size() != siteCount) {
+      recorders = document.indexStatements();
+      siteCount = document.header.sites.size();
+    }
+    if (hasNewStatements) {
+      List<String> statements = document.listStatements();
       people = people.withStatements(statements);
       statementCount = statements.size();
     }
@@ -98,11 +114,25 @@ public final class Authorizer {
       return Attribution.encodeUnverified(requestedName);
     }
     Principal principal = requireRole(exchange, role);
+    recordKeyIfMissing(principal.credential);
     String deviceId = principal.credential.getCredential().deviceId();
     return new Attribution(
             principal.person.name(),
             principal.credential.getShortId(),
             deviceId.substring(0, DEVICE_PREFIX_LENGTH))
         .encode();
+  }
+
+  /**
+   * An edit is verified only if its device id has recorded {@code key}. The enrolment does that,
+   * but the manifest of a backup gives a directory another id.
+   */
+  private void recordKeyIfMissing(Statement key) {
+    if (!recorders.hasDeviceRecorded(replica.getManifest().deviceId(), key.encoded())) {
+      // If storage refuses this edit, it also refuses that of the request.
+      var _ =
+          replica.submitEdit(
+              "", List.of(new Operation.RecordStatements(List.of(key.encoded()))), null);
+    }
   }
 }
