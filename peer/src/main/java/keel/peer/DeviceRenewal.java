@@ -7,6 +7,8 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Objects;
 import keel.peer.link.NettyTransport;
+import keel.peer.people.KeyFiles;
+import keel.peer.people.SignIns;
 import keel.peer.sync.Synchronizer;
 import keel.replication.holding.DirectoryLocation;
 import keel.storage.StorageException;
@@ -16,13 +18,19 @@ import keel.storage.directory.DataDirectory;
 public final class DeviceRenewal {
   private DeviceRenewal() {}
 
-  /** Calls {@link Synchronizer#renewDeviceId} if {@code dataDirectory} has no device key. */
+  /**
+   * Calls {@link Synchronizer#renewDeviceId} if {@code dataDirectory} has no device key, and
+   * deletes its people's keys and sign-ins, which name the former device.
+   */
   public static void renewIdIfKeyIsMissing(Path dataDirectory) throws IOException {
     if (Files.notExists(dataDirectory.resolve(NettyTransport.DEVICE_KEY_FILE_NAME))) {
       try {
+        DataDirectory directory = new DataDirectory(dataDirectory);
         Synchronizer.renewDeviceId(
-            new DataDirectory(dataDirectory),
-            location -> isOtherDirectory(location, dataDirectory));
+            directory, location -> isOtherDirectory(location, dataDirectory));
+        KeyFiles keyFiles = new KeyFiles(directory);
+        keyFiles.listCredentialIds().forEach(keyFiles::deleteKey);
+        new SignIns(directory).deleteAll();
       } catch (StorageException e) {
         throw new IOException(e.getMessage(), e);
       }

@@ -64,11 +64,11 @@ public record EnrolmentCode(SigningKey key, List<String> statements) {
   }
 
   /**
-   * Creates a key for {@code deviceId}, and cancels the person's keys among {@code localIds}. A
-   * grant in {@code held} outranks an older one in the code.
+   * Creates a key for {@code deviceId}, and cancels the person's keys of that device among {@code
+   * localIds}. A grant in {@code held} outranks an older one in the code.
    *
    * @param localIds the credentials of this directory; a copy of it has the same device id and
-   *     other keys
+   *     other keys, or its own device id and the keys of its original
    */
   public Enrolment enrolKey(People held, String deviceId, Set<UUID> localIds)
       throws AccessException {
@@ -101,7 +101,9 @@ public record EnrolmentCode(SigningKey key, List<String> statements) {
     List<Statement> recorded = new ArrayList<>(carried);
     recorded.add(credential);
     for (Statement each : people.listCredentials(person.id())) {
-      if (localIds.contains(each.id()) && people.isActive(each)) {
+      if (localIds.contains(each.id())
+          && each.getCredential().deviceId().equals(deviceId)
+          && people.isActive(each)) {
         recorded.add(
             Statement.signClaim(
                 key,

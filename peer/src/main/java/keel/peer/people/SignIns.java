@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import keel.core.ByteReader;
@@ -62,6 +63,22 @@ public final class SignIns {
   public void deleteSecret(String secret) {
     directory.deleteSideFile(getFileName(secret));
     credentialsBySecret.remove(secret);
+  }
+
+  /** Ends the sign-ins of a stopped peer. */
+  public void deleteAll() {
+    directory.listSideFiles(NAME_PATTERN).forEach(directory::deleteSideFile);
+  }
+
+  /** Ends the sign-ins whose keys match {@code filter}. */
+  public void deleteMatching(People people, Predicate<Statement> filter) {
+    for (String name : directory.listSideFiles(NAME_PATTERN)) {
+      Statement credential = readCredential(people, name);
+      if (credential != null && filter.test(credential)) {
+        directory.deleteSideFile(name);
+      }
+    }
+    credentialsBySecret.values().removeIf(filter);
   }
 
   private @Nullable Statement readCredential(People people, String fileName) {

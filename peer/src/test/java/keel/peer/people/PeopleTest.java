@@ -387,14 +387,17 @@ class PeopleTest {
   }
 
   @Test
-  void enrolmentCancelsTheKeysOfItsDirectoryWhateverTheirDevice() throws Exception {
+  void enrolmentCancelsOnlyTheKeysOfItsDirectoryAndDevice() throws Exception {
     EnrolmentCode code = site.addPerson(null, "Ben", AUTHOR);
     var onCopy = code.enrolKey(site.people, "device", Set.of());
-    var local = code.enrolKey(site.addAll(onCopy.statements()).people, "old device", Set.of());
-    site.addAll(local.statements());
+    var local = code.enrolKey(site.addAll(onCopy.statements()).people, "device", Set.of());
+    var original = code.enrolKey(site.addAll(local.statements()).people, "original", Set.of());
+    site.addAll(original.statements());
 
-    site.addAll(code.enrolKey(site.people, "device", Set.of(local.credential().id())).statements());
+    Set<UUID> localIds = Set.of(local.credential().id(), original.credential().id());
+    site.addAll(code.enrolKey(site.people, "device", localIds).statements());
 
+    assertThat(site.people.isActive(original.credential())).isTrue();
     assertThat(site.people.isActive(onCopy.credential())).isTrue();
     assertThat(site.people.isActive(local.credential())).isFalse();
     site.cancelCredential(null, onCopy.credential().id());

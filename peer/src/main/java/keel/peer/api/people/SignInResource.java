@@ -29,16 +29,27 @@ record SignInResource(ApiContext context, KeyFiles keyFiles) {
 
   void enrolKey(Exchange exchange) throws IOException {
     RequestBody request = new RequestBody(exchange, "code", "passphrase");
-    // The peer answers before it has loaded its device key.
+    runWithDeviceKey(exchange, () -> signAndRecordKey(exchange, request));
+  }
+
+  /** The peer answers before it has loaded its device key. */
+  private void runWithDeviceKey(Exchange exchange, Runnable step) {
     var _ =
         context
             .network()
             .getAccessControl()
             .awaitDeviceKey(KEY_TIMEOUT_MILLIS)
-            .whenComplete(
-                (_, _) ->
-                    exchange.runStepOn(
-                        exchange.getEventLoop(), _ -> signAndRecordKey(exchange, request)));
+            .whenComplete((_, _) -> exchange.runStepOn(exchange.getEventLoop(), _ -> step.run()));
+  }
+
+  private String getOwnDeviceId() {
+    return context.network().listDevices().stream()
+        .filter(each -> each.status() == Device.Status.SELF)
+        .findAny()
+        .orElseThrow(
+            () -> HttpException.createBusy("this peer has not loaded device.key; retry later"))
+        .id()
+        .toString();
   }
 
   /**
@@ -47,12 +58,7 @@ record SignInResource(ApiContext context, KeyFiles keyFiles) {
    */
   private void signAndRecordKey(Exchange exchange, RequestBody request) {
     People people = context.authorizer().getPeople();
-    Device device =
-        context.network().listDevices().stream()
-            .filter(each -> each.status() == Device.Status.SELF)
-            .findAny()
-            .orElseThrow(
-                () -> HttpException.createBusy("this peer has not loaded device.key; retry later"));
+    String deviceId = getOwnDeviceId();
     DocumentSnapshot snapshot = context.replica().getDocument().createSnapshot();
     exchange.runStepOn(
         context.requestWorker(),
@@ -61,10 +67,7 @@ record SignInResource(ApiContext context, KeyFiles keyFiles) {
           localIds.addAll(context.authorizer().getSignIns().listCredentialIds(people));
           EnrolmentCode.Enrolment enrolment =
               EnrolmentCode.parse(request.getValue("code"))
-                  .enrolKey(
-                      Decision.addSignedBatches(people, snapshot),
-                      device.id().toString(),
-                      localIds);
+                  .enrolKey(Decision.addSignedBatches(people, snapshot), deviceId, localIds);
           keyFiles.writeKey(
               enrolment.credential().id(), enrolment.key(), request.getValue("passphrase"));
           JsonFields reply = createSignIn(exchange, enrolment.credential(), enrolment.key());
@@ -77,7 +80,7 @@ record SignInResource(ApiContext context, KeyFiles keyFiles) {
                   exchange.sendJsonWhenDone(
                       GrantResource.recordStatements(context, enrolment.statements(), null)
                           .thenRunAsync(
-                              () -> earlier.forEach(each -> keyFiles.deleteKey(each.id())),
+                              () -> deleteEarlierKeys(people, earlier, deviceId),
                               context.requestWorker()),
                       _ -> reply);
                 } else {
@@ -87,8 +90,24 @@ record SignInResource(ApiContext context, KeyFiles keyFiles) {
         });
   }
 
+  /** A key of another device stays valid there, so no cancellation ends its sign-ins here. */
+  private void deleteEarlierKeys(People people, List<Statement> earlier, String deviceId) {
+    earlier.forEach(each -> keyFiles.deleteKey(each.id()));
+    context
+        .authorizer()
+        .getSignIns()
+        .deleteMatching(
+            people,
+            key -> earlier.contains(key) && !key.getCredential().deviceId().equals(deviceId));
+  }
+
   void signIn(Exchange exchange) throws IOException {
     RequestBody request = new RequestBody(exchange, "person", "passphrase");
+    runWithDeviceKey(exchange, () -> unlockKey(exchange, request));
+  }
+
+  private void unlockKey(Exchange exchange, RequestBody request) {
+    String deviceId = getOwnDeviceId();
     People people = context.authorizer().getPeople();
     exchange.runStepOn(
         context.requestWorker(),
@@ -104,6 +123,7 @@ record SignInResource(ApiContext context, KeyFiles keyFiles) {
           Statement credential =
               people.listCredentials(person.id()).reversed().stream()
                   .filter(each -> localIds.contains(each.id()) && people.isActive(each))
+                  .filter(each -> each.getCredential().deviceId().equals(deviceId))
                   .findFirst()
                   .orElseThrow(
                       () ->
