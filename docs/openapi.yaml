@@ -215,8 +215,8 @@ paths:
       summary: The versions of a node, newest first
       description: >-
         `deleted` tells whether the node itself, not an ancestor, was deleted. Concurrent edits are in the order in
-        which this peer stored them. `complete` is false, with no items, while a join has not fetched the node's old
-        edits.
+        which this peer stored them. `complete` is false while this peer lacks an edit of the node. The items are then
+        only its versions from before the first gap in the history, which can be read but not restored.
       parameters:
         - { $ref: "#/components/parameters/Id" }
         - { $ref: "#/components/parameters/Cursor" }

@@ -1,5 +1,7 @@
 package keel.peer;
 
+import static keel.peer.StoppedArchive.destroyArchiveFile;
+import static keel.peer.StoppedArchive.listArchiveFiles;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -7,10 +9,7 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import keel.peer.past.StateReader;
-import keel.storage.directory.DataDirectory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -102,6 +101,20 @@ class ReviewHistoryGapTest {
             "/nodes/" + unaffectedNode + "/revert", "{'edit':" + history.at("/items/1/edit") + "}")
         .getJson();
     assertThat(peer.getNode(unaffectedNode).path("attributes")).isEmpty();
+  }
+
+  @Test
+  void affectedNodeListsItsVersionsBeforeTheGap() throws Exception {
+    String path = "/nodes/" + affectedNode + "/history";
+    JsonNode first = peer.sendGet(path + "?limit=1").getJson();
+    JsonNode second = peer.sendGet(path + "?cursor=" + first.get("next").asText()).getJson();
+
+    assertThat(first.get("complete").asBoolean()).isFalse();
+    assertThat(first.at("/items/0/edit").asText()).isEqualTo(editBeforeGap);
+    assertThat(first.at("/items/0/attributes")).hasToString("{\"status\":\"Ada\"}");
+    assertThat(second.get("complete").asBoolean()).isFalse();
+    assertThat(second.get("items")).hasSize(1);
+    assertThat(second.at("/items/0/label").asText()).isEqualTo("Hull");
   }
 
   @Test
@@ -227,28 +240,7 @@ class ReviewHistoryGapTest {
 
   private void stopAndArchiveLog(Path data) {
     peer.close();
-    PeerThreads threads = new PeerThreads();
-    try {
-      CompletableFuture.supplyAsync(
-              () -> new DataDirectory(data).open(threads.getStorageEnvironment()), threads)
-          .thenComposeAsync(
-              replica -> replica.writeCheckpoint().thenComposeAsync(_ -> replica.close(), threads),
-              threads)
-          .join();
-    } finally {
-      threads.stopThreads();
-    }
-  }
-
-  private static List<Path> listArchiveFiles(Path data) throws Exception {
-    try (Stream<Path> files = Files.list(data)) {
-      return files.filter(file -> file.toString().endsWith(".edits")).toList();
-    }
-  }
-
-  private static void destroyArchiveFile(Path file) throws Exception {
-    Files.write(file, new byte[0]);
-    Files.deleteIfExists(Path.of(file.toString().replace(".edits", ".spare")));
+    StoppedArchive.archiveLog(data);
   }
 
   private void waitForRepairNote(String text) throws Exception {

@@ -1,5 +1,6 @@
 package keel.storage;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
@@ -44,6 +45,28 @@ public record StoredHistory(DocumentSnapshot snapshot, StoredEdits edits) {
     } else {
       edits.forEachEditAcrossGaps(sources, consumer);
     }
+  }
+
+  /**
+   * If {@code node} was created before the first gap and a gap affects it, returns the edits of
+   * {@code sources} before the first gap, from which its early versions are replayed. Otherwise
+   * returns none.
+   */
+  public List<Edit> listEditsUntilGap(Id node, List<Id> sources) {
+    List<Edit> earlyEdits = new ArrayList<>();
+    if (!isComplete()) {
+      edits.forEachEditBeforeGaps(sources, earlyEdits::add);
+    }
+    boolean hasCreation =
+        earlyEdits.stream()
+            .anyMatch(
+                edit ->
+                    edit.site() == node.site()
+                        && edit.firstCounter() <= node.counter()
+                        && node.counter() <= edit.lastCounter());
+    return hasCreation && listReplayableNodes(List.of(node)).isEmpty()
+        ? earlyEdits
+        : new ArrayList<>();
   }
 
   /**

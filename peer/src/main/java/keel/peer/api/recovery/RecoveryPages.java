@@ -84,7 +84,11 @@ public record RecoveryPages(DocumentSnapshot snapshot, StoredEdits edits, People
   public void writeHistoryPage(JsonGenerator json, String node, String cursor, int limit)
       throws IOException {
     Id id = RequestIds.parseNodeId(node, snapshot.getRootId());
-    List<Edit> stored = listEdits(id);
+    List<Edit> earlyEdits =
+        new StoredHistory(snapshot, edits)
+            .listEditsUntilGap(id, snapshot.startHistory(id).listSourceNodes());
+    boolean endsAtGap = !earlyEdits.isEmpty();
+    List<Edit> stored = endsAtGap ? earlyEdits : listEdits(id);
     if (!cursor.isEmpty()) {
       String cursorEdit = cursor.split("\\.", 2)[0];
       while (!stored.isEmpty() && !stored.getLast().getId().toString().equals(cursorEdit)) {
@@ -92,7 +96,7 @@ public record RecoveryPages(DocumentSnapshot snapshot, StoredEdits edits, People
       }
     }
     HistoryPage page = readHistoryPage(id, stored, cursor, limit);
-    json.writeBooleanField("complete", page.history.hasVersion());
+    json.writeBooleanField("complete", !endsAtGap && page.history.hasVersion());
     json.writeArrayFieldStart("items");
     for (HistoryItem item : page.items.reversed()) {
       writeVersion(json, item, page.history.findParent(item.version()));
