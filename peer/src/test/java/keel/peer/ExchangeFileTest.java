@@ -1,6 +1,7 @@
 package keel.peer;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.net.http.HttpRequest.BodyPublishers;
@@ -12,6 +13,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import keel.core.Blob;
 import keel.core.NodeContent;
 import keel.formats.importer.ImportedManual;
@@ -102,6 +108,36 @@ class ExchangeFileTest {
   }
 
   @Test
+  void writerWaitsForTheEndOfAWord() throws Exception {
+    String node = insertParagraph(office, "Torque to ");
+    String path = "/exchange/exports?device=" + getDeviceId(hull);
+    typeText(node, "12", "unfinished");
+    try (ExecutorService clients = Executors.newCachedThreadPool()) {
+      Future<List<byte[]>> parts =
+          clients.submit(() -> readParts(office, awaitJob(office, office.sendPost(path, ""))));
+      assertThatThrownBy(() -> parts.get(1, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+
+      typeText(node, "50 ", "finished");
+
+      importParts(hull, parts.get()).getJson();
+    }
+    assertThat(hull.getNode(node).get("text").asText()).isEqualTo("Torque to 1250 ");
+  }
+
+  private void typeText(String node, String text, String wordState) throws Exception {
+    String operation =
+        "{'op':'text','node':'%s','offset':%d,'insert':'%s'}"
+            .formatted(node, office.getNode(node).get("text").asText().length(), text);
+    office
+        .sendRequest(
+            office
+                .createEditRequest(operation)
+                .header("Keel-Burst", "tab")
+                .header("Keel-Word", wordState))
+        .getJson();
+  }
+
+  @Test
   void lostRepeatedAndReorderedFilesGiveTheSameManual() throws Exception {
     List<List<byte[]>> files = new ArrayList<>();
     for (int index = 0; index < 3; index++) {
@@ -150,6 +186,53 @@ class ExchangeFileTest {
     importParts(office, writeParts(hull, office, "")).getJson();
     importParts(hull, writeParts(office, hull, "")).getJson();
     assertThat(hull.getExport("all")).isEqualTo(office.getExport("all"));
+  }
+
+  @Test
+  void refusedFileIsNoSightingOfItsWriter() throws Exception {
+    insertParagraph(laptop, "Cause");
+    office.waitUntilIdentical(laptop);
+    importParts(office, writeParts(laptop, office, "")).getJson();
+    long writtenMillis = System.currentTimeMillis();
+
+    importParts(hull, writeParts(office, laptop, ""))
+        .assertError(409, "missing_edits", "write a file for");
+    assertThat(getLastSeenMillis(hull, office)).isLessThan(writtenMillis);
+
+    importParts(hull, writeParts(office, hull, "")).getJson();
+    assertThat(getLastSeenMillis(hull, office)).isGreaterThanOrEqualTo(writtenMillis);
+  }
+
+  private static long getLastSeenMillis(PeerFixture observer, PeerFixture observed)
+      throws Exception {
+    String id = getDeviceId(observed);
+    for (JsonNode device : observer.sendGet("/devices").getJson().get("devices")) {
+      if (device.get("id").asText().equals(id)) {
+        return Instant.parse(device.get("lastSeen").asText()).toEpochMilli();
+      }
+    }
+    throw new AssertionError("no device has the id " + id);
+  }
+
+  @Test
+  void writerWithoutTheHistorySendsThePicturesOfItsState() throws Exception {
+    laptop.close();
+    String picture = insertPicture(office, 1, 1000);
+    office.close();
+    Path data = directory.resolve("office");
+    StoppedArchive.archiveLog(data);
+    for (Path file : StoppedArchive.listArchiveFiles(data)) {
+      StoppedArchive.destroyArchiveFile(file);
+    }
+    Files.createFile(data.resolve("repair-requested"));
+    office = PeerFixture.startPeer(data, null);
+    assertThat(office.getStatus().get("hasHistory").asBoolean()).isFalse();
+    assertThat(startExport(office, hull, "").getJson().get("since").isNull()).isFalse();
+
+    importParts(hull, writeParts(office, hull, "")).getJson();
+
+    assertThat(hull.getExport("all")).isEqualTo(office.getExport("all"));
+    assertThat(hull.sendGet("/blobs/" + picture).status()).isEqualTo(200);
   }
 
   @Test
@@ -299,7 +382,12 @@ class ExchangeFileTest {
 
   private static List<byte[]> writeParts(PeerFixture writer, PeerFixture recipient, String query)
       throws Exception {
-    JsonNode job = startExport(writer, recipient, query).getJson();
+    return readParts(writer, startExport(writer, recipient, query));
+  }
+
+  private static List<byte[]> readParts(PeerFixture writer, PeerFixture.Reply finishedJob)
+      throws Exception {
+    JsonNode job = finishedJob.getJson();
     List<byte[]> parts = new ArrayList<>();
     for (int number = 1; number <= job.get("parts").size(); number++) {
       String path = "/exchange/exports/" + job.get("id").asText() + "?part=" + number;

@@ -31,6 +31,11 @@ record DeviceReport(
     this(millis, 0, version, List.of(), Set.of(), 0);
   }
 
+  DeviceReport limitTime(long maxMillis) {
+    return new DeviceReport(
+        Math.min(millis, maxMillis), copyId, version, gaps, blobKeys, missingBlobCount);
+  }
+
   boolean isFetching() {
     return !gaps.isEmpty() || missingBlobCount > 0;
   }

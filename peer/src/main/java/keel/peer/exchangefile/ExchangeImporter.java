@@ -79,7 +79,9 @@ public final class ExchangeImporter {
     peer.access().writeFiles();
     DeviceId writer = DeviceId.fromPublicKey(envelope.writerKey);
     DeviceReport report = DeviceReport.decode(Encodings.readField(introduction));
-    recordReport(writer, report);
+    // Its own file confirms nothing to a device.
+    boolean isOwnFile = writer.equals(peer.callTask(peer.access()::getDeviceKey).getId());
+    boolean isLatest = !isOwnFile && recordReport(writer, report);
     requirePredecessors(
         writerName,
         report,
@@ -105,24 +107,32 @@ public final class ExchangeImporter {
       }
     }
     peer.awaitTask(peer.replica()::flush);
+    if (!isOwnFile) {
+      recordSighting(writer, report, isLatest);
+    }
     return new Result(writer, writerName, report.millis(), hasNewEdits, pictureCount);
   }
 
-  private void recordReport(DeviceId writer, DeviceReport report) throws IOException {
-    if (writer.equals(peer.callTask(peer.access()::getDeviceKey).getId())) {
-      return; // Its own file confirms nothing to a device.
-    }
-    store.writeReport(writer.high(), report);
+  /** Returns whether {@code report} is the latest confirmation of its writer. */
+  private boolean recordReport(DeviceId writer, DeviceReport report) throws IOException {
+    store.writeReport(writer.high(), report, System.currentTimeMillis());
     Counters stored = report.computeStoredVersion();
-    peer.callTask(
+    return peer.callTask(
         () -> {
-          long seenMillis = Math.min(report.millis(), System.currentTimeMillis());
-          peer.access().recordSightings(Map.of(writer.high(), seenMillis));
           peer.replicator().confirmEdits(stored);
           report.blobKeys().forEach(peer.replicator().getBlobs()::markSent);
           Receipt receipt =
               new Receipt(writer.high(), report.millis(), report.isFetching(), report.version());
-          boolean isLatest = peer.replicator().getHoldings().addReceipt(report.copyId(), receipt);
+          return peer.replicator().getHoldings().addReceipt(report.copyId(), receipt);
+        });
+  }
+
+  /** Follows the merge, since a sighting tells an operator that the writer's work has arrived. */
+  private void recordSighting(DeviceId writer, DeviceReport report, boolean isLatest) {
+    long seenMillis = Math.min(report.millis(), System.currentTimeMillis());
+    peer.callTask(
+        () -> {
+          peer.access().recordSightings(Map.of(writer.high(), seenMillis));
           // With seenMillis=0, an outdated file cannot lower the recorded version.
           peer.replicator()
               .recordVersion(writer.high(), isLatest ? seenMillis : 0, report.version());

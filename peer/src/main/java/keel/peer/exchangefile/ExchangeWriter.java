@@ -102,9 +102,11 @@ public final class ExchangeWriter {
         writeHistory(envelope, gap);
       }
       // A receipt lists no pictures, so only those that the later edits name are known to be
-      // needed.
-      boolean hasBlobKeys =
-          known.millis() == 0 || (stored != null && known.millis() == stored.millis());
+      // needed. An edit without its history may name any.
+      boolean sendsUnnamedBlobs =
+          lacksHistory
+              || known.millis() == 0
+              || (stored != null && known.millis() == stored.millis());
       pictureCount =
           writeBlobs(
               envelope,
@@ -112,7 +114,7 @@ public final class ExchangeWriter {
                   .filter(
                       hash ->
                           !known.blobKeys().contains(BlobKeys.parseKey(hash))
-                              && (hasBlobKeys || namedHashes.contains(hash)))
+                              && (sendsUnnamedBlobs || namedHashes.contains(hash)))
                   .toList());
       missingPictureCount = own.missingBlobCount() + damagedBlobCount;
       envelope.finish();
@@ -135,6 +137,8 @@ public final class ExchangeWriter {
     if (receipt != null
         && (stored == null
             || (receipt.millis() > stored.millis()
+                // A receipt that is dated in the future may precede the report.
+                && receipt.millis() <= System.currentTimeMillis()
                 && !receipt.counters().isCoveredBy(stored.version())))) {
       return new DeviceReport(receipt.millis(), recoverCounters(receipt));
     }

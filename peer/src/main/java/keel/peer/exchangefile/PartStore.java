@@ -219,8 +219,13 @@ public final class PartStore {
     writeFile(getMarkerPath(fileId), new byte[0]);
   }
 
-  /** Keeps {@code report}, unless the stored one is later and has all its edits. */
-  synchronized void writeReport(long deviceKey, DeviceReport report) throws IOException {
+  /**
+   * Keeps {@code received}, unless the stored report is later and has all its edits. Its time is
+   * limited to {@code nowMillis}, so that a clock which was ahead outranks no later report.
+   */
+  synchronized void writeReport(long deviceKey, DeviceReport received, long nowMillis)
+      throws IOException {
+    DeviceReport report = received.limitTime(nowMillis);
     DeviceReport stored = DeviceReport.decodeUnlessEmpty(readReport(deviceKey));
     if (stored == null
         || stored.millis() <= report.millis()

@@ -11,6 +11,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
+import keel.replication.version.Counters;
 import keel.storage.StorageException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -50,6 +51,19 @@ class PartStoreTest {
       }
     }
     assertThat(refusalCount).isEqualTo(10);
+  }
+
+  /** The device has been restored from an older copy, and its clock has been corrected. */
+  @Test
+  void reportOfAClockThatWasAheadYieldsToALaterOne() throws IOException {
+    PartStore store = new PartStore(directory, FINGERPRINT);
+    Counters formerVersion = new Counters();
+    formerVersion.setCounter(1, 5);
+
+    store.writeReport(1, new DeviceReport(9_000_000, formerVersion), 1000);
+    store.writeReport(1, new DeviceReport(2000, new Counters()), 3000);
+
+    assertThat(DeviceReport.decode(store.readReport(1)).version().getCounter(1)).isZero();
   }
 
   private static long countBytes(Path root) {
