@@ -25,7 +25,7 @@ between concurrent typists. The table says which assertions are restored.
 | The simulator and `HistoryChecker` | Stricter | No rule was relaxed. Three seeds are no longer expected to fail, and a run without a final export fails. |
 | `RevocationTest` † | Stricter | |
 | `SimulationTest.fiveJoinersInTwoSitesFinishInTime` † | Same assertion | Its schedule changed. `SitesTest` covers the cause. |
-| `LogMirrorTest` † | **Slightly weaker** | A refused save after a rotation is untested. |
+| `LogMirrorTest` † | As strict, once tightened | A further reader (a model) confirmed that the deleted test's set-up is now impossible: a received edit is refused unless the mirror has room. Its other assertions, a refused save after a rotation and a save once there is space, had no replacement. `saveAfterAnUnsyncedEarlierLogIsMirroredOrRefused` has both, and also rebuilds both logs from their mirrors. |
 | `MixedCopiesTest`, `RepetitionChecker` † | As strict | |
 | `WordImportTest` † | As strict | |
 | `HullApiTest` † | Stricter | It now expects a removed hull's section to stay omitted. |

@@ -23,6 +23,8 @@ import keel.storage.disk.DiskFile;
 import keel.storage.file.DiskFiles;
 import keel.storage.file.FileNames;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LogMirrorTest {
   private static final String LOG = "00000001-0.wal";
@@ -160,6 +162,31 @@ class LogMirrorTest {
     MemoryDisk damaged = disk.copyAfterPowerLoss(runtime.random);
     damaged.deleteFile(LOG);
     assertThat(open(runtime, damaged).getDocument().getVersion().contains(edit)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 80_000, 150_000})
+  void saveAfterAnUnsyncedEarlierLogIsMirroredOrRefused(int freeBytes) throws IOException {
+    replica.appendRemoteEdits(createLargeRemoteEdit());
+    var _ = replica.writeCheckpoint();
+    assertThat(disk.listFiles()).contains("00000002-0.wal");
+    disk.setCapacityBytes(disk.getUsedBytes() + freeBytes);
+
+    Fixtures.assertFails(Code.DISK_FULL, "full", () -> saveInserts(runtime, replica, 10_000));
+    runtime.await(replica.flush());
+
+    MemoryDisk damaged = disk.copyAfterPowerLoss(runtime.random);
+    damaged.setCapacityBytes(Long.MAX_VALUE);
+    for (String name : damaged.listFiles()) {
+      if (name.endsWith(".wal")) {
+        damaged.deleteFile(name);
+      }
+    }
+    assertThat(Fixtures.dump(open(runtime, damaged).getDocument()))
+        .isEqualTo(Fixtures.dump(replica.getDocument()));
+    runtime.runAllTasks();
+    disk.setCapacityBytes(Long.MAX_VALUE);
+    saveInserts(runtime, replica, 1);
   }
 
   private List<Edit> createLargeRemoteEdit() {
