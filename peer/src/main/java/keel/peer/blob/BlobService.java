@@ -84,7 +84,8 @@ public final class BlobService implements BlobStorage {
 
   /** Blocks until the imports that a crash has interrupted are completed or cancelled. */
   public void awaitImportRecovery() {
-    started.join();
+    // A join of the shared future could run the event loop's callbacks on this thread.
+    started.copy().join();
   }
 
   /** Publishes and announces the pending pictures of a saved import. */

@@ -546,6 +546,7 @@ public final class DataDirectory {
   public void deleteSideFile(String name) {
     checkSideFileName(name);
     Failures.run(() -> disk.deleteFile(name));
+    Failures.run(disk::syncDirectory);
   }
 
   private static void checkSideFileName(String name) {

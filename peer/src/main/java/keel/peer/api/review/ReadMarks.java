@@ -78,8 +78,23 @@ public final class ReadMarks {
       marks.writeFile(marks.marksByReader);
     } catch (StorageException e) {
       logWarning("cannot create the file " + FILE_NAME, e);
+      createEmptyFile(directory);
     }
     return marks;
+  }
+
+  /**
+   * An empty file fits on a full disk, and counts as damaged. Without one, the next start would
+   * treat the edits until then as read.
+   */
+  private static void createEmptyFile(DataDirectory directory) {
+    try {
+      if (directory.readSideFile(FILE_NAME) == null) {
+        directory.writeSideFile(FILE_NAME, new byte[0]);
+      }
+    } catch (StorageException e) {
+      logWarning("cannot create an empty file " + FILE_NAME, e);
+    }
   }
 
   /** What leads from one mark to a later one. */
