@@ -46,9 +46,14 @@ final class ChangeLog {
     discardIfFull();
   }
 
-  /** Adds all changes of {@code fork}, which no thread uses any more; null if they are unknown. */
-  synchronized void addFork(@Nullable ChangeLog fork) {
-    if (fork != null && fork.startPosition == 0) {
+  /**
+   * Repeats the changes from {@code forkPosition} on, and adds all of {@code fork}, which no thread
+   * uses any more; null if they are unknown.
+   */
+  synchronized void addFork(@Nullable ChangeLog fork, long forkPosition) {
+    long[] undoneChanges = fork == null ? null : listChanges(forkPosition, getPosition());
+    if (fork != null && undoneChanges != null && fork.startPosition == 0) {
+      changes.addElements(changes.size(), undoneChanges);
       changes.addAll(fork.changes);
       discardIfFull();
     } else {

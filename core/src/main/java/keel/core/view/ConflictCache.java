@@ -37,6 +37,9 @@ public final class ConflictCache {
   /** The position in the log that the index reflects. */
   private volatile long indexPosition = NO_POSITION;
 
+  /** In the cache of a fork, the position in the document's log at which the fork began. */
+  private long forkPosition;
+
   private volatile int pendingSearchCount;
   private volatile int unstoredSearchCount;
 
@@ -76,15 +79,19 @@ public final class ConflictCache {
       ChangeLog forkLog = new ChangeLog();
       forkLog.retainFrom(0);
       fork.log = forkLog;
+      fork.forkPosition = current.getPosition();
     }
     return fork;
   }
 
-  /** Records the changes of {@code fork}, whose state the document has taken over. */
+  /**
+   * Records the changes of {@code fork}, whose state the document has taken over, and again the
+   * document's own since the fork began, which that has undone.
+   */
   public void addFork(ConflictCache fork) {
     ChangeLog current = log;
     if (current != null) {
-      current.addFork(fork.log);
+      current.addFork(fork.log, fork.forkPosition);
     }
   }
 

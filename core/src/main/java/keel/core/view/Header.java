@@ -75,7 +75,8 @@ public final class Header {
     copy.assignFrom(this);
     copy.conflicts = conflicts;
     copy.merges = merges;
-    copy.changePosition = conflicts.markPosition();
+    // A copy of a snapshot has that snapshot's state, however far the document has moved on.
+    copy.changePosition = changePosition >= 0 ? changePosition : conflicts.markPosition();
     return copy;
   }
 

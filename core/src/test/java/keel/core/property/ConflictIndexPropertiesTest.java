@@ -7,10 +7,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Random;
 import keel.core.ByteReader;
 import keel.core.Conflict;
+import keel.core.Edit;
 import keel.core.Id;
+import keel.core.NodeContent;
 import keel.core.NodeView;
+import keel.core.Operation;
+import keel.core.Position;
 import keel.core.ReadCancelledException;
 import keel.core.WorkScope;
 import keel.core.codec.Composer;
@@ -18,6 +23,7 @@ import keel.core.codec.EncodedComposition;
 import keel.core.document.BulkMerge;
 import keel.core.document.Document;
 import keel.core.document.DocumentSnapshot;
+import keel.core.state.SiteTable;
 import keel.core.view.ConflictBaseline;
 import keel.core.view.ConflictCache;
 import org.junit.jupiter.api.Test;
@@ -67,6 +73,61 @@ class ConflictIndexPropertiesTest {
           }
         });
     assertThat(keptCount[0]).isGreaterThan(100);
+  }
+
+  /** A release reads a copy of the snapshot that an earlier check has retained. */
+  @Test
+  void copyOfAnEarlierSnapshotHasItsConflictsAndLeavesThePresentOnes() {
+    RandomHistory.forEachSeed(
+        20,
+        history -> {
+          Document document = history.replicas.getFirst().document;
+          for (int round = 0; round < 8; round++) {
+            DocumentSnapshot earlier = document.createSnapshot();
+            assertEqualsSearch(earlier);
+            history.runSteps(20);
+            if (history.random.nextBoolean()) {
+              assertEqualsSearch(document.createSnapshot());
+            }
+            assertEqualsSearch(earlier.createCopy());
+            assertEqualsSearch(document.createSnapshot());
+          }
+        });
+  }
+
+  /** The deletion hides the conflict only until the merge moves its section out of the chapter. */
+  @Test
+  void conflictThatAnEditHidesDuringABulkMergeReturnsWithTheMerge() {
+    Random random = new Random(1);
+    SiteTable sites = new SiteTable();
+    Replica office = new Replica(sites, random);
+    Replica laptop = new Replica(sites, random);
+    NodeContent step = NodeContent.of("step", "Step", "");
+    NodeContent section = createParent("section", step, step);
+    NodeContent book = createParent("book", createParent("chapter", section));
+    List<Id> ids =
+        office.commitEdit(List.of(new Operation.Insert(null, Position.LAST, book)), 1).created();
+    laptop.receiveMessages(laptop.listMissing(office));
+    office.commitEdit(List.of(new Operation.Move(ids.get(3), ids.get(2), Position.LAST)), 2);
+    laptop.commitEdit(List.of(new Operation.Delete(ids.get(3))), 2);
+    laptop.receiveMessages(laptop.listMissing(office));
+    assertThat(assertEqualsSearch(laptop.document.createSnapshot())).hasSize(1);
+    Edit move =
+        office
+            .commitEdit(List.of(new Operation.Move(ids.get(2), ids.get(0), Position.LAST)), 3)
+            .edit();
+
+    BulkMerge merge = laptop.document.startBulkMerge(Composer.composeEdits(List.of(move)));
+    merge.mergeBlocks();
+    laptop.commitEdit(List.of(new Operation.Delete(ids.get(1))), 3);
+    assertEqualsSearch(laptop.document.createSnapshot());
+    merge.commit();
+
+    assertThat(assertEqualsSearch(laptop.document.createSnapshot())).hasSize(1);
+  }
+
+  private static NodeContent createParent(String type, NodeContent... children) {
+    return new NodeContent(type, "", "", Map.of(), List.of(), List.of(children));
   }
 
   @Test
