@@ -64,6 +64,9 @@ final class CompositionAppender {
   private final CompositionCommit.Target target;
   private @Nullable Request lastRequest;
 
+  /** Completes once every large edit is composed. A composer takes many times its edit's size. */
+  private CompletableFuture<Boolean> largeEditsComposed = CompletableFuture.completedFuture(true);
+
   CompositionAppender(
       DurableReplica replica,
       StorageEnvironment environment,
@@ -105,19 +108,23 @@ final class CompositionAppender {
   CompletableFuture<Void> mergeLargeEdit(Edit edit) {
     lastRequest = null;
     CompletableFuture<EncodedComposition> composed =
-        Tasks.callOnWorker(environment, () -> Composer.composeEdits(List.of(edit)));
+        largeEditsComposed.thenCompose(
+            _ -> Tasks.callOnWorker(environment, () -> Composer.composeEdits(List.of(edit))));
+    largeEditsComposed = composed.handle((_, _) -> true);
     return replica
         .getForks()
         .enqueueMerge(
             () ->
-                composed.thenCompose(
-                    composition ->
-                        mergeOnFork(
-                            List.of(composition),
-                            merge -> {
-                              edits.commitRemoteEdit(edit, merge);
-                              return CompletableFuture.completedFuture(null);
-                            })));
+                writeCheckpointIfDue()
+                    .thenCompose(_ -> composed)
+                    .thenCompose(
+                        composition ->
+                            mergeOnFork(
+                                List.of(composition),
+                                merge -> {
+                                  edits.commitRemoteEdit(edit, merge);
+                                  return CompletableFuture.completedFuture(null);
+                                })));
   }
 
   private CompletableFuture<Void> mergeWithSuccessors(Request first) {
@@ -127,15 +134,18 @@ final class CompositionAppender {
     if (first.isMerged) {
       return CompletableFuture.completedFuture(null);
     }
+    return writeCheckpointIfDue().thenCompose(_ -> mergeNextBatch(first));
+  }
+
+  /** The checkpoint of a long catch-up would otherwise queue behind all of its merges. */
+  private CompletableFuture<Void> writeCheckpointIfDue() {
     Checkpointer checkpointer = replica.getCheckpointer();
-    // The checkpoint of a long catch-up would otherwise queue behind all of its merges.
     return checkpointer.getLogBytes() > getMaxMergedBytes() / 2
             && replica.getDocument().isComplete()
         ? replica
             .getForks()
             .yieldToSteps(() -> checkpointer.writeUrgentCheckpoint(getMaxMergedBytes() / 2))
-            .thenCompose(_ -> mergeNextBatch(first))
-        : mergeNextBatch(first);
+        : CompletableFuture.completedFuture(null);
   }
 
   private long getMaxMergedBytes() {
