@@ -196,12 +196,10 @@ public final class Issuer {
     }
     return roles.contains(Role.APPROVER)
         && (scope.isEmpty()
-            || statement.grantIds().stream()
-                .map(people::findStatement)
+            || people.listNamedRoleGrants(statement).stream()
                 .anyMatch(
                     each ->
-                        each != null
-                            && !each.getGrant().scope().isEmpty()
+                        !each.getGrant().scope().isEmpty()
                             && scope.containsAll(each.getGrant().scope())));
   }
 

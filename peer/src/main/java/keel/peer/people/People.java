@@ -411,7 +411,7 @@ public final class People {
   }
 
   /** Returns those of the grants that {@code statement} names that decide its signer's roles. */
-  private List<Statement> listNamedRoleGrants(Statement statement) {
+  List<Statement> listNamedRoleGrants(Statement statement) {
     List<Statement> named = grantHistory.listGrants(statement.grantIds());
     return grantHistory.removeOutdatedRenames(named, named);
   }

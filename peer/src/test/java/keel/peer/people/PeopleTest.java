@@ -387,6 +387,35 @@ class PeopleTest {
   }
 
   @Test
+  void narrowerScopeRetainsADecisionThatAlsoNamesAConcurrentRename() throws Exception {
+    Id pumps = new Id(1, 1);
+    Id valves = new Id(1, 2);
+    var key = site.enrolKey(site.addPerson(null, "Ben", Set.of(Role.APPROVER)));
+    String personId = site.getPerson("Ben").id();
+    replaceScope(personId, Set.of(pumps));
+    Issuer renaming = site.createIssuer(null);
+    renaming.replaceGrant(personId, "Ben Holm", null, null, Set::of);
+    replaceScope(personId, Set.of(pumps, valves));
+    site.addAll(renaming.listStatements());
+    Statement decision =
+        new PersonalSigner(
+                site.people, site.people.findPerson(personId), key.credential(), key.key())
+            .signClaim(new Claim.Decisions(""));
+    site.addAll(List.of(decision.encoded()));
+    assertThat(site.people.isValidAt(decision, List.of(valves))).isTrue();
+
+    replaceScope(personId, Set.of(pumps));
+
+    assertThat(site.people.isValidAt(decision, List.of(valves))).isTrue();
+  }
+
+  private void replaceScope(String personId, Set<Id> scope) throws AccessException {
+    Issuer issuer = site.createIssuer(null);
+    issuer.replaceGrant(personId, null, null, scope, Set::of);
+    site.addAll(issuer.listStatements());
+  }
+
+  @Test
   void enrolmentCancelsOnlyTheKeysOfItsDirectoryAndDevice() throws Exception {
     EnrolmentCode code = site.addPerson(null, "Ben", AUTHOR);
     var onCopy = code.enrolKey(site.people, "device", Set.of());
