@@ -2,7 +2,6 @@ package keel.cli;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -39,9 +38,12 @@ final class CheckCommands {
       PeerQuery.runQuery(
           data.directory,
           "/check",
-          body ->
-              new CheckedVersion(data.directory)
-                  .saveVersion(printFindings(body).getText("/version")),
+          body -> {
+            JsonValues reply = new JsonValues(body);
+            // The output can fail, as when a pager is closed early.
+            new CheckedVersion(data.directory).saveVersion(reply.getText("/version"));
+            printFindings(reply);
+          },
           this::checkFiles);
       return findingCount == 0 ? ExitCode.OK : ExitCode.SOFTWARE;
     }
@@ -57,12 +59,12 @@ final class CheckCommands {
       ReleaseCheck check = new ReleaseCheck(history, People.readFrom(manual), blobs);
       Presenter presenter = ReleaseCommands.createPresenter(history.present());
       printFindings(
-          new ByteArrayInputStream(
-              JsonFields.encodeObject(json -> check.writeFields(json, presenter))));
+          new JsonValues(
+              new ByteArrayInputStream(
+                  JsonFields.encodeObject(json -> check.writeFields(json, presenter)))));
     }
 
-    private JsonValues printFindings(InputStream body) throws IOException {
-      JsonValues reply = new JsonValues(body);
+    private void printFindings(JsonValues reply) throws IOException {
       StandardOutput output = new StandardOutput();
       for (String group : reply.listElements("/groups", "kind")) {
         long count = reply.getNumber(group + "/count");
@@ -87,7 +89,6 @@ final class CheckCommands {
       if (findingCount == 0) {
         output.writeLine("The check found nothing.");
       }
-      return reply;
     }
   }
 

@@ -53,7 +53,8 @@ class PeopleCommandsTest extends ProcessFixture {
     assertThat(runAs("", "check")).contains("found nothing");
     runAs(token, "comments", "resolve", comment);
     assertFailure(KEEL.runCommand("release", "--data", data, "A"), 1, "changed since `keel check`");
-    runAs("", "check");
+    // A check counts although its output cannot be written, as after the end of a pager.
+    KEEL.withPrefix("sh", "-c", "exec \"$@\" >/dev/full", "sh").runCommand("check", "--data", data);
     runAs(token, "release", passphrase, "--author=Ben", "A");
     assertThat(runAs(token, "changes", "--mark-read")).isEmpty();
     runAs(token, "withdraw-release", passphrase, "--reason=Outdated", "A");
