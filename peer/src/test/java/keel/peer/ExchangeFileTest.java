@@ -27,6 +27,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ExchangeFileTest {
   private static final int SEGMENT_BYTES = 256 << 10;
@@ -49,9 +50,7 @@ class ExchangeFileTest {
       PeerFixture.waitUntil(
           "three devices", () -> peer.sendGet("/devices").getJson().get("devices").size() == 3);
     }
-    PeerFixture.waitUntil(
-        "a receipt of the hull",
-        () -> !startExport(office, hull, "").getJson().get("since").isNull());
+    PeerFixture.waitUntil("a receipt of the hull", this::hasReceiptOfHull);
     hull.setOnline(false);
   }
 
@@ -217,6 +216,18 @@ class ExchangeFileTest {
   @Test
   void writerWithoutTheHistorySendsThePicturesOfItsState() throws Exception {
     laptop.close();
+    PeerFixture.waitUntil(
+        "a receipt of the hull on the office",
+        () -> {
+          hull.setOnline(true);
+          insertParagraph(office, "Confirmed");
+          office.waitUntilIdentical(hull);
+          hull.setOnline(false);
+          PeerFixture.waitUntil(
+              "the end of the link",
+              () -> office.getStatus().get("connectedPeerCount").asInt() == 0);
+          return hasReceiptOfHull();
+        });
     String picture = insertPicture(office, 1, 1000);
     office.close();
     Path data = directory.resolve("office");
@@ -227,7 +238,7 @@ class ExchangeFileTest {
     Files.createFile(data.resolve("repair-requested"));
     office = PeerFixture.startPeer(data, null);
     assertThat(office.getStatus().get("hasHistory").asBoolean()).isFalse();
-    assertThat(startExport(office, hull, "").getJson().get("since").isNull()).isFalse();
+    PeerFixture.waitUntil("the stored receipt", this::hasReceiptOfHull);
 
     importParts(hull, writeParts(office, hull, "")).getJson();
 
@@ -326,6 +337,29 @@ class ExchangeFileTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "journal/bugs/backlog-of-unlinked-device-is-unknown.md",
+      withExceptions = AssertionError.class)
+  void answerGivesTheBacklogOfAWriterThatWasNeverLinked() throws Exception {
+    laptop.close();
+    office.close();
+    Manuals.copyManual(directory.resolve("office"), directory.resolve("restored"));
+    office = PeerFixture.startPeer(directory.resolve("office"), null);
+    Files.deleteIfExists(directory.resolve("restored/peers"));
+    try (PeerFixture restored = PeerFixture.startPeer(directory.resolve("restored"), null)) {
+      for (PeerFixture peer : List.of(office, restored)) {
+        PeerFixture.waitUntil(
+            "the device key", () -> peer.sendGet("/devices").body().contains("self"));
+      }
+      importParts(office, writeParts(restored, office, "")).getJson();
+
+      assertThat(
+              office.sendGet("/status?detail=true").getJson().get("members").findValuesAsText("id"))
+          .contains(getDeviceId(restored));
+    }
+  }
+
+  @Test
   void fileOfAnotherManualIsRefused() throws Exception {
     try (PeerFixture other = PeerFixture.createManual(directory.resolve("other"))) {
       uploadPart(other, writeParts(office, hull, "").getFirst())
@@ -350,6 +384,10 @@ class ExchangeFileTest {
     laptop.setOnline(false);
     hull = PeerFixture.startPeer(directory.resolve("hull"), null);
     assertThat(hull.getStatus().get("unsentEditCount").asInt()).isEqualTo(1);
+  }
+
+  private boolean hasReceiptOfHull() throws Exception {
+    return !startExport(office, hull, "").getJson().get("since").isNull();
   }
 
   private static String insertParagraph(PeerFixture peer, String text) throws Exception {
