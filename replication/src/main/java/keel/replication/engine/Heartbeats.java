@@ -174,7 +174,8 @@ final class Heartbeats {
             urgent.acceptsEdits,
             urgent.isActive,
             urgent.isIdle,
-            history.getStoredPartCount())
+            history.getStoredPartCount(),
+            context.stalls.getAllowanceMillis())
         .writeTo(writer);
     if (context.replica.hasManual()) {
       writer.writeVarint(context.replica.getDeviceId());

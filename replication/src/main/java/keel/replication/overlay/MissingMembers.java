@@ -102,7 +102,8 @@ final class MissingMembers {
   }
 
   boolean isMissing(Member member) {
-    return member.absentMillis <= context.getMillis() - MIN_ABSENCE_MILLIS && isAbsent(member);
+    long minMillis = MIN_ABSENCE_MILLIS + context.stalls.getAllowanceMillis();
+    return member.absentMillis <= context.getMillis() - minMillis && isAbsent(member);
   }
 
   /**

@@ -127,7 +127,9 @@ public final class Inbox {
     return hasCaughtUp
         && items.isEmpty()
         && context.getMillis() - arrivalMillis
-            >= Tuning.POLL_MILLIS + connection.roundTrip.getLatestMillis();
+            >= Tuning.POLL_MILLIS
+                + connection.roundTrip.getLatestMillis()
+                + connection.getAllowanceMillis();
   }
 
   /**
@@ -145,7 +147,9 @@ public final class Inbox {
         && (items.isEmpty()
             || !connection.isInTree()
             || (context.getMillis() - progressMillis
-                    < MAX_BLOCKED_MILLIS + connection.getCongestedMillis()
+                    < MAX_BLOCKED_MILLIS
+                        + connection.getCongestedMillis()
+                        + connection.getAllowanceMillis()
                 && (editBytes < Outbox.MAX_EDIT_BYTES || items.peek() instanceof Edits)));
   }
 

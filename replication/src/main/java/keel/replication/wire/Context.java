@@ -35,6 +35,8 @@ public final class Context {
   /** The admitted connections. One may close during an iteration. */
   public final List<Connection> neighbors = new CopyOnWriteArrayList<>();
 
+  public final StallMeter stalls = new StallMeter();
+
   public long sentByteCount;
   public long receivedByteCount;
 

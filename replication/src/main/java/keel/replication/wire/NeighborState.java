@@ -13,6 +13,7 @@ import keel.core.ByteWriter;
  * @param isActive whether it needs heartbeats at the usual interval
  * @param isIdle whether its next heartbeat may take {@link Tuning#IDLE_HEARTBEAT_MILLIS}
  * @param historyPartCount grows whenever it has stored more history
+ * @param allowanceMillis its {@link StallMeter#getAllowanceMillis}
  */
 public record NeighborState(
     boolean hasManual,
@@ -23,9 +24,10 @@ public record NeighborState(
     boolean acceptsEdits,
     boolean isActive,
     boolean isIdle,
-    long historyPartCount) {
+    long historyPartCount,
+    int allowanceMillis) {
   static final NeighborState UNKNOWN =
-      new NeighborState(false, false, 0, false, false, false, true, false, 0);
+      new NeighborState(false, false, 0, false, false, false, true, false, 0, 0);
 
   public static NeighborState readFrom(ByteReader reader) {
     return new NeighborState(
@@ -37,7 +39,8 @@ public record NeighborState(
         reader.readInt(1) == 1,
         reader.readInt(1) == 1,
         reader.readInt(1) == 1,
-        reader.readVarint());
+        reader.readVarint(),
+        reader.readInt(StallMeter.MAX_ALLOWANCE_MILLIS));
   }
 
   public void writeTo(ByteWriter writer) {
@@ -50,5 +53,6 @@ public record NeighborState(
     writer.writeByte(isActive ? 1 : 0);
     writer.writeByte(isIdle ? 1 : 0);
     writer.writeVarint(historyPartCount);
+    writer.writeVarint(allowanceMillis);
   }
 }

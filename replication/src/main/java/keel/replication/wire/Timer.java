@@ -19,13 +19,17 @@ public final class Timer {
     }
     dueMillis = millis;
     long scheduledGeneration = ++generation;
+    long nowMillis = context.getMillis();
+    long expectedMillis = Math.max(millis, nowMillis);
     context.scheduler.schedule(
         () -> {
           if (generation == scheduledGeneration && !context.isStopped) {
             dueMillis = Long.MAX_VALUE;
+            long startMillis = context.getMillis();
+            context.stalls.recordDelay(startMillis, startMillis - expectedMillis);
             task.run();
           }
         },
-        Math.max(0, millis - context.getMillis()));
+        expectedMillis - nowMillis);
   }
 }

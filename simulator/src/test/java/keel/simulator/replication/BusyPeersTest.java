@@ -3,38 +3,63 @@ package keel.simulator.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import keel.core.Id;
 import keel.simulator.network.AccessLink;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Peers that are short of CPU time, but have no fault, must not give each other more work. */
 class BusyPeersTest {
-  /** Too short to make a link suspect. */
-  private static final int MAX_STALL_MICROS = 600_000;
-
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3})
-  void stallsAlongThePathChangeNoParent(long seed) {
+  @CsvSource({"1, 600", "2, 600", "3, 600", "1, 1500", "2, 1500", "3, 1500"})
+  void stallsCauseNoNewParentsLinksOrDownloads(long seed, int maxStallMillis) {
     SimulatedSites sites = new SimulatedSites(seed, 15, 45, new AccessLink(50, 80));
     List<SimulatedPeer> peers = sites.cluster.peers;
-    peers.forEach(peer -> peer.adoptionCount = 0);
+    runLoadWithStalls(sites, 5, maxStallMillis);
+    for (SimulatedPeer peer : peers) {
+      peer.adoptionCount = 0;
+      peer.connectCount = 0;
+      peer.stateRequestCount = 0;
+    }
 
-    runLoadWithStalls(sites, 20);
+    runLoadWithStalls(sites, 10, maxStallMillis);
 
-    // A new random link may offer a shorter path.
+    // Each peer adds a random link once a minute, which may offer a shorter path.
     assertThat(peers.stream().mapToInt(peer -> peer.adoptionCount).sum())
-        .isLessThan(peers.size() / 4);
+        .isLessThan(2 * peers.size());
+    assertThat(peers.stream().mapToInt(peer -> peer.connectCount).sum())
+        .isLessThan(2 * peers.size());
+    assertThat(peers.stream().mapToInt(peer -> peer.stateRequestCount).sum())
+        .isLessThan(15 * peers.size());
     sites.cluster.awaitConvergence();
   }
 
-  /** Each peer stalls once a second, at a time of its own. */
-  private static void runLoadWithStalls(SimulatedSites sites, int secondCount) {
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void busyPeersStillReplaceALostGatewayAndItsParent(long seed) {
+    SimulatedSites sites = new SimulatedSites(seed, 15, 15, new AccessLink(50, 80));
+    runLoadWithStalls(sites, 5, 1500);
+    SimulatedPeer gateway = sites.listGateways().getFirst();
+    SimulatedPeer parent = sites.findParent(gateway);
+    sites.cluster.killPeer(gateway);
+    sites.cluster.killPeer(parent);
+    List<Id> edits = sites.cluster.peers.stream().map(peer -> peer.makeEdit(30).getId()).toList();
+
+    runLoadWithStalls(sites, 5, 1500);
+
+    assertThat(sites.cluster.peers)
+        .allMatch(peer -> edits.stream().allMatch(peer.replica.version::contains));
+  }
+
+  /** Each peer stalls once in two seconds, at a time of its own. */
+  private static void runLoadWithStalls(SimulatedSites sites, int periodCount, int maxStallMillis) {
     List<SimulatedPeer> peers = sites.cluster.peers;
-    int[] offsets = peers.stream().mapToInt(_ -> sites.network.random.nextInt(100)).toArray();
-    for (int tick = 0; tick < 100 * secondCount; tick++) {
+    int[] offsets = peers.stream().mapToInt(_ -> sites.network.random.nextInt(200)).toArray();
+    for (int tick = 0; tick < 200 * periodCount; tick++) {
       for (int index = 0; index < peers.size(); index++) {
-        if (tick % 100 == offsets[index]) {
-          peers.get(index).consumeCpuTime(sites.network.random.nextInt(MAX_STALL_MICROS));
+        if (tick % 200 == offsets[index]) {
+          peers.get(index).consumeCpuTime(sites.network.random.nextInt(1000 * maxStallMillis));
         }
       }
       sites.runLoad(peers, 200, 10, () -> false);
