@@ -1072,6 +1072,7 @@ paths:
         - { name: windows, in: query, description: "Comma-separated ID:INDEX pairs", schema: { type: string } }
         - { name: windowSize, in: query, schema: { type: integer, minimum: 1, maximum: 500, default: 100 } }
         - { name: edit, in: query, description: The edit for editStart, schema: { type: string } }
+        - { name: inheritedWarnings, in: query, description: Adds that field, schema: { type: boolean, default: false } }
       responses:
         "200":
           description: Success
@@ -2431,6 +2432,12 @@ components:
         baseVersion: { type: string }
         editStart: { $ref: "#/components/schemas/EditStart" }
         presentations: { type: array, items: { $ref: "#/components/schemas/Presentation" } }
+        inheritedWarnings:
+          description: The warnings of enclosing sections that apply to the page. `elements` has the form of `reused`.
+          type: array
+          items:
+            type: object
+            properties: { node: { type: string }, hasConflict: { type: boolean }, elements: { type: array } }
         isIndexing: { type: boolean }
     GeneratedText:
       description: >-
@@ -2593,6 +2600,10 @@ components:
         from: { type: integer }
         to: { type: integer }
         values: { type: array, items: { type: [string, "null"] } }
+        sides:
+          description: One for each value, if any has marks
+          type: array
+          items: { type: object, properties: { marks: { type: array, items: { $ref: "#/components/schemas/Mark" } } } }
     TableCommand:
       type: object
       required: [command]

@@ -24,6 +24,7 @@ import { ShellEdits } from "./sync/shell-edits";
 import { createKeyHandler, type ActionContext } from "./view/actions";
 import { CaretOverlay } from "./view/caret-overlay";
 import { Editor } from "./view/editor";
+import { InheritedWarningList } from "./view/inherited-warnings";
 import { describeToolbar, Toolbar, type Banner } from "./view/toolbar";
 import {
   computeWindowSize,
@@ -47,6 +48,7 @@ export class SectionPage implements Page {
   private readonly shellEdits: ShellEdits;
   private readonly editor: Editor;
   private readonly caretOverlay: CaretOverlay;
+  private readonly warningList: InheritedWarningList;
   private readonly clipboard: PageClipboard;
   private readonly pictures: PagePictures;
   /** Who deleted a node of the page, if this tab saw it happen. */
@@ -123,6 +125,7 @@ export class SectionPage implements Page {
       this.clipboard.handleWithdrawal(this.session.model, intents);
     this.listenToInput(sheet);
     this.caretOverlay = new CaretOverlay(sheet, this.editor, this.session);
+    this.warningList = new InheritedWarningList(sheet);
     observeTyping(sheet);
     addEventListener("pagehide", () => this.session.burst.endBurst());
     host.events.subscribe({
@@ -334,6 +337,7 @@ export class SectionPage implements Page {
     this.clipboard.handleRead(session.model, saved);
     if (this.followedSection === session.model.section) this.followedSection = null;
     this.settleCaret(saved[0]?.kind === "undo");
+    this.warningList.showWarnings(session.inheritedWarnings);
     const windows = describeWindows(session.model);
     if (windows === this.shownWindows) return editor.render();
     this.shownWindows = windows;

@@ -1,5 +1,5 @@
 import { writeFile } from "node:fs/promises";
-import type { Conflict, ItemPage, Operation } from "../../src/api/types";
+import type { Conflict, ItemPage, Mark, Operation } from "../../src/api/types";
 import { expect, test } from "../support/fixtures";
 import { editConcurrently, indexNodes, openPanel, SMALL_MANUAL } from "../support/shell";
 
@@ -141,3 +141,39 @@ test("Changes names a hull that was added", async ({ startPeers, openEditor }) =
   const panel = await openPanel(await openEditor(peer, "Ada"), "Changes");
   await expect(panel).toContainText("gained the hull H-101");
 });
+
+for (const [type, attributes, expected] of [
+  ["superscript", {}, "10⁵"],
+  ["emphasis", { role: "strikethrough" }, "105 [deleted: 5]"],
+  ["emphasis", { role: "bold" }, "105 [bold: 5]"],
+] as const) {
+  test(`every view tells ${expected} from 105`, async ({ startPeers, openEditor }) => {
+    const [first, second] = await startPeers(SMALL_MANUAL);
+    const node = (await indexNodes(first))("Torque to 50 Nm.");
+    const splice = { op: "text", node, offset: 10, delete: 2, insert: "105" } as const;
+    const mark: Mark = { from: 2, to: 3, type, attributes };
+    await editConcurrently(first, second, async () => {
+      await first.submitEdit("Cy", splice);
+      await second.submitEdit("Ben", { ...splice, insertedMarks: [mark] });
+    });
+    const page = await openEditor(first, "Ada", node);
+
+    const views = [page.locator(".page-conflict-badge"), await openPanel(page, "Conflicts 1")];
+    for (const view of views) {
+      await expect(view).toContainText(`Torque to ${expected} Nm.`);
+      await expect(view).toContainText("Torque to 105 Nm.");
+    }
+    await views[1]!
+      .getByRole("listitem")
+      .filter({ hasText: "Cy wrote" })
+      .getByRole("button")
+      .click();
+    await expect(views[0]!).toHaveCount(0);
+    await first.submitEdit("Di", { op: "addMark", node, ...mark, from: 12, to: 13 });
+    await expect(
+      (await openPanel(page, "Edits")).getByRole("article").first().locator("ins"),
+    ).toContainText(expected.replace("105 ", ""));
+    await page.locator("[data-text]").click();
+    await expect(await openPanel(page, "History")).toContainText(`Torque to ${expected} Nm.`);
+  });
+}

@@ -164,10 +164,15 @@ test("search finds an exponent that is typed as a superscript digit", async ({
   page,
 }, info) => {
   const [peer] = await startPeers(MANUAL, 1);
+  const node = createSection("Leaks", createParagraph("At most 10⁻¹² bar, or 2⁸ drops."));
+  await peer.submitEdit("Ada", { op: "insert", parent: await peer.findNodeId("Removal"), node });
   await page.goto(`${await exportSite(peer, info.outputPath("site"))}index.html`);
-  const headings = await searchSite(page, "10⁵");
-  test.fail();
-  expect(headings).toEqual(["1.1 Removal"]);
+  for (const query of ["10⁵", "10^5", '"10⁵ Pa"'])
+    expect(await searchSite(page, query), query).toEqual(["1.1 Removal"]);
+  for (const query of ["10⁻¹²", "10^-12", "2⁸", "2^8"])
+    expect(await searchSite(page, query), query).toEqual(["1.1.1 Leaks"]);
+  for (const query of ["10⁴", "105", "28"])
+    expect(await searchSite(page, query), query).toEqual([]);
 });
 
 test("a result opens its row in a long table", async ({ startPeers, page }, info) => {

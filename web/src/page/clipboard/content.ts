@@ -3,7 +3,7 @@ import type { Attributes, Mark, NewNode, NodeId } from "../../api/types";
 import { createEmptyNode, omitIds } from "../model/page-model";
 import { getRole, type Role } from "../model/vocabulary";
 import type { CutOrigin } from "./cut-origin";
-import { flattenScripts } from "./scripts";
+import { flattenScripts } from "../model/scripts";
 
 export interface CopiedNode extends NewNode {
   children?: CopiedNode[];

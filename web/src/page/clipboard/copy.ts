@@ -36,7 +36,7 @@ import {
   type CopiedNode,
 } from "./content";
 import { describeCutOrigin } from "./cut-origin";
-import { formatScript } from "./scripts";
+import { formatScript } from "../model/scripts";
 
 /** Returns undefined after a refusal. */
 export function copySelection(draft: Draft, isCut = false): CopiedNode[] | undefined {

@@ -8,7 +8,7 @@ import { computeBounds, createSpanAttributes, getColumnName, layOutEntries } fro
 import { cleanText, createTable, toNewNode, type CopiedNode } from "./content";
 import { IGNORED_TAGS, parseLines } from "./html-inline";
 import { parseStyledHtml } from "./html-styles";
-import { flattenScripts } from "./scripts";
+import { flattenScripts } from "../model/scripts";
 
 const ROMAN_NUMERALS = "i ii iii iv v vi vii viii ix x xi xii".split(" ");
 const BLOCK_TAGS =

@@ -1,7 +1,7 @@
 /** Writes pasted HTML as the plain text of a listing. */
 import { layOutEntries } from "../model/grid";
 import { getCopiedRole, listRows, type CopiedNode } from "./content";
-import { flattenScripts } from "./scripts";
+import { flattenScripts } from "../model/scripts";
 
 /** Returns "" for a list with letters or Roman numerals, which is then pasted as a list. */
 export function formatListingText(nodes: CopiedNode[]): string {

@@ -1,5 +1,5 @@
 /** Writes pasted MathML on one line. */
-import { formatScript } from "./scripts";
+import { formatScript } from "../model/scripts";
 
 export function formatMath(element: Element): string {
   if (element.localName.startsWith("annotation")) return "";

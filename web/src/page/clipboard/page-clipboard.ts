@@ -13,7 +13,7 @@ import { copySelection, copySubtree, cutSelection } from "./copy";
 import { hasRemovedText, parseHtml } from "./html-parser";
 import { formatListingText } from "./listing-text";
 import { pasteContent } from "./paste";
-import { hasScripts } from "./scripts";
+import { hasScripts } from "../model/scripts";
 import { serializeCells, serializeSelection } from "./serialize";
 
 const NODES_MEDIA_TYPE = "application/x-keel-nodes+json";

@@ -30,7 +30,7 @@ import { getCopiedRole, isPlainText, toNewNode, unwrapEntry, unwrapNode } from "
 import type { ClipboardContent, CopiedNode } from "./content";
 import { moveCutNode, restoreCut } from "./cut-origin";
 import { isAtCellEdge, isOnEmptyCellLine, pasteCells, wouldFuseCellValues } from "./paste-cells";
-import { flattenScripts } from "./scripts";
+import { flattenScripts } from "../model/scripts";
 
 /** Replaces the selection. Copies of `cutNodes` move those instead, so references follow. */
 export function pasteContent(

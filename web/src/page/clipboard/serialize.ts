@@ -6,7 +6,7 @@ import type { PageModel } from "../model/page-model";
 import type { Editor } from "../view/editor";
 import { decorateGeneratedText, type GeneratedWords } from "../view/generated-text";
 import { schema, type DomAttributes } from "../view/schema";
-import { formatScript } from "./scripts";
+import { formatScript } from "../model/scripts";
 
 export interface Serialized {
   dom: HTMLElement;

@@ -1,7 +1,7 @@
 /** The page's copy of one section, as GET /pages/{id} returns it. Nodes are immutable. */
 import type { Attributes, ConflictKind, Mark, NodeContent, NodeId } from "../../api/types";
 import type { NodeState } from "../../api/types";
-import { setMarkPresentation, type Presentation } from "./presentation";
+import { setMarkPresentation, type InheritedWarning, type Presentation } from "./presentation";
 import type { Run } from "./runs";
 
 export const OBJECT_CHARACTER = "\uFFFC";
@@ -33,6 +33,8 @@ export interface PageConflict {
   from: number;
   to: number;
   values: string[];
+  /** One for each value, if any has marks. */
+  sides?: { marks: Mark[] }[];
 }
 
 export interface PageNode extends NodeContent {
@@ -64,6 +66,7 @@ export interface PageReply {
   ancestors: Summary[];
   nodes: (Omit<PageNode, "marks" | "children"> & Partial<PageNode>)[];
   presentations?: Presentation[];
+  inheritedWarnings?: InheritedWarning[];
   /** A later read may resolve more references. */
   isIndexing?: boolean;
   baseVersion: string;

@@ -32,6 +32,13 @@ export interface Footnote {
 /** A text, or an HTML element as its tag, its attributes and its children. */
 export type HtmlNode = string | [string, Record<string, string>, ...HtmlNode[]];
 
+/** A warning outside the page that applies to it. */
+export interface InheritedWarning {
+  node: NodeId;
+  hasConflict: boolean;
+  elements: HtmlNode[];
+}
+
 export interface Presentation extends GeneratedText {
   node: NodeId;
   role: Role;

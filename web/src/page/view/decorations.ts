@@ -4,6 +4,7 @@ import type { ConflictKind, NodeId, TextMatch } from "../../api/types";
 import { formatSide, type Collaborator, type Highlight } from "../../common/page-contract";
 import { clampOffset } from "../model/anchors";
 import type { GridCell } from "../model/grid";
+import { formatVersions } from "../model/marked-text";
 import { listPath, type PageConflict, type PageModel, type PageNode } from "../model/page-model";
 import type { FieldIndex, RenderedField } from "./field-index";
 import { schema, type DomAttributes } from "./schema";
@@ -88,14 +89,18 @@ function decorateConflict(
   model: PageModel,
   index: FieldIndex,
   node: PageNode,
-  { id, kind, attribute, from, to, values }: PageConflict,
+  { id, kind, attribute, from, to, values, sides }: PageConflict,
 ): Decoration[] {
   const isText = kind === "concurrent_text";
   const field = isText
     ? index.getField({ node: node.id, field: "text" })
     : index.fields.find((other) => listPath(model, other.node).includes(node));
   if (!field) return [];
-  const versions = values.map((value) => `“${formatSide(value)}”`).join(" or ");
+  const versions = formatVersions(
+    values.map((text, side) => ({ text, marks: sides?.[side]?.marks })),
+  )
+    .map((value) => `“${formatSide(value)}”`)
+    .join(" or ");
   const description = versions ? `${CONFLICT_NAMES[kind]}: ${versions}` : CONFLICT_NAMES[kind];
   const text = attribute === "blob" ? "Replaced twice" : description;
   const end = field.start + (isText ? Math.min(to, field.length) : field.length);

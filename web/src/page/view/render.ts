@@ -433,7 +433,7 @@ function renderReused({ presentation }: PageNode, content = presentation?.reused
   ];
 }
 
-function convertImages(node: HtmlNode): HtmlNode {
+export function convertImages(node: HtmlNode): HtmlNode {
   if (typeof node === "string") return node;
   const [tag, attributes, ...children] = node;
   return "data-blob" in attributes

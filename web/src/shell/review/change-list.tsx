@@ -2,7 +2,7 @@ import { h, type ComponentChildren } from "preact";
 import type { Change } from "../../api/review-types";
 import type { NodeId, NodeLocation } from "../../api/types";
 import { formatSide } from "../../common/page-contract";
-import { flattenScripts } from "../../page/clipboard/scripts";
+import { formatVersions } from "../../page/model/marked-text";
 import { PICTURE_TAG } from "../../page/pictures/element";
 import { diffWords } from "../../common/word-diff";
 import { formatPath } from "../widgets/search";
@@ -80,6 +80,16 @@ export function TextDiff({ before, after }: { before: string; after: string }) {
   );
 }
 
+function ChangedText({ change }: { change: Change }) {
+  const [before, after] = formatVersions([
+    { text: change.before, marks: change.beforeMarks },
+    { text: change.after, marks: change.afterMarks },
+  ]);
+  return (
+    <TextDiff before={change.printedBefore ?? before!} after={change.printedAfter ?? after!} />
+  );
+}
+
 interface ChangeListProps<Item extends Change> {
   workspace: Workspace;
   changes: readonly Item[];
@@ -111,15 +121,7 @@ export function ChangeList<Item extends Change>(props: ChangeListProps<Item>) {
               {change.attribute === "blob" ? (
                 h(PICTURE_TAG, { "data-blob": after })
               ) : hasDiff ? (
-                <TextDiff
-                  before={
-                    change.printedBefore ??
-                    flattenScripts({ text: before, marks: change.beforeMarks })
-                  }
-                  after={
-                    change.printedAfter ?? flattenScripts({ text: after, marks: change.afterMarks })
-                  }
-                />
+                <ChangedText change={change} />
               ) : (
                 location && formatTitle(location)
               )}

@@ -1,15 +1,15 @@
 import { useState } from "preact/hooks";
 import type { Combination, MarkedText } from "../../api/review-types";
 import { formatSide } from "../../common/page-contract";
-import { formatMarkedText } from "./marked-text";
+import { formatVersions } from "../../page/model/marked-text";
 import { diffWords } from "../../common/word-diff";
 import { HighlightedText } from "../widgets/search";
 import { useQuery } from "../state/use-query";
 import type { Workspace } from "../state/workspace";
 import { ActionButton, QueryStatus } from "../widgets/parts";
 
-const formatText = ({ value, marks }: MarkedText) =>
-  formatSide(formatMarkedText({ text: value, marks }));
+const formatTexts = (texts: MarkedText[]) =>
+  formatVersions(texts.map(({ value, marks }) => ({ text: value, marks }))).map(formatSide);
 
 /** Shows `text`, and highlights each word that one of `versions` lacks at that position. */
 export function ComparedText({ text, versions }: { text: string; versions: string[] }) {
@@ -70,7 +70,7 @@ export function CombinationForm(props: CombinationFormProps) {
                 onChange={() => setSelectedSides(selection.with(index, side))}
               />{" "}
               {version.value.trim() || version.value.includes("\u2029") ? (
-                <q>{formatText(version)}</q>
+                <q>{formatTexts(versions)[side]}</q>
               ) : (
                 "nothing"
               )}{" "}
@@ -86,7 +86,7 @@ export function CombinationForm(props: CombinationFormProps) {
       <QueryStatus result={result} />
       {combined && (
         <blockquote>
-          <ComparedText text={formatText(combined)} versions={props.versions} />
+          <ComparedText text={formatTexts([combined])[0]!} versions={props.versions} />
         </blockquote>
       )}
       <p class="detail">

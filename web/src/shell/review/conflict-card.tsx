@@ -3,7 +3,7 @@ import { useEffect, useRef, useState } from "preact/hooks";
 import { ApiError } from "../../api/client";
 import type { ConflictGroup, ConflictSides } from "../../api/review-types";
 import type { Conflict, EditOrigin, NodeContent, NodeLocation, Operation } from "../../api/types";
-import { flattenScripts } from "../../page/clipboard/scripts";
+import { formatMarkedText } from "../../page/model/marked-text";
 import { sliceMarks } from "../../page/sync/preview";
 import { PICTURE_TAG } from "../../page/pictures/element";
 import { formatPath, HighlightedText } from "../widgets/search";
@@ -112,7 +112,7 @@ function Subject(props: { conflict: Conflict; location: NodeLocation; content?: 
   const { text, marks = [] } = content;
   const start = Math.max(0, from - CONTEXT_LENGTH);
   const formatUpTo = (end: number) =>
-    flattenScripts({ text: text.slice(start, end), marks: sliceMarks(marks, start, end) });
+    formatMarkedText({ text: text.slice(start, end), marks: sliceMarks(marks, start, end) });
   return (
     <>
       {start > 0 && "…"}

@@ -7,7 +7,7 @@ import type {
   Operation,
 } from "../../api/types";
 import { formatSide } from "../../common/page-contract";
-import { formatMarkedText } from "./marked-text";
+import { formatVersions } from "../../page/model/marked-text";
 import { sliceMarks } from "../../page/sync/preview";
 import { describeType, formatTitle } from "../state/wording";
 
@@ -115,20 +115,25 @@ export function explainConflict(
     case "concurrent_text": {
       const shown = text.slice(conflict.from, conflict.to);
       const shownIndex = sides.findIndex(({ value }) => value?.split("\u2029")[0] === shown);
+      const versions = formatVersions(
+        sides.map(({ value, marks: sideMarks }, index) => ({
+          text: value ?? "",
+          // A conflict from an earlier release lists no marks of its shown side.
+          marks:
+            sideMarks ??
+            (index === shownIndex ? sliceMarks(marks, conflict.from!, conflict.to) : []),
+        })),
+      );
       return {
         headline: "The same text was changed twice",
         outcome: shownIndex < 0 ? "The text has both changes, so it may be wrong." : "",
-        sides: offerVersions((side) => {
-          if (!side.value) return { deed: "removed it" };
-          const sideMarks =
-            side === sides[shownIndex]
-              ? sliceMarks(marks, conflict.from!, conflict.to)
-              : side.marks;
-          return {
-            deed: "wrote",
-            value: formatSide(formatMarkedText({ text: side.value, marks: sideMarks })),
-          };
-        }, shownIndex),
+        sides: offerVersions(
+          (side) =>
+            side.value
+              ? { deed: "wrote", value: formatSide(versions[sides.indexOf(side)]!) }
+              : { deed: "removed it" },
+          shownIndex,
+        ),
         // A conflict from the first release shows the merged characters, which are no side.
         resolutions: shownIndex < 0 ? [{ label: "Keep the text as it is", operations: [] }] : [],
       };

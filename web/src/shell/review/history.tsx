@@ -1,6 +1,6 @@
 import { useState } from "preact/hooks";
 import type { HistoryItem, ItemPage, NodeId } from "../../api/types";
-import { formatMarkedText } from "./marked-text";
+import { formatVersions } from "../../page/model/marked-text";
 import type { CommandBase } from "../state/command-base";
 import { useQuery } from "../state/use-query";
 import {
@@ -94,6 +94,8 @@ function Timeline({ workspace, node }: { workspace: Workspace; node: NodeId }) {
 
   // Each version before a change of the marks may differ.
   const marksIndex = page.items.findIndex(({ changes }) => changes.includes("marks"));
+  const items = mergeTyping(page.items);
+  const texts = formatVersions(items);
   return (
     <>
       {location && (
@@ -107,7 +109,7 @@ function Timeline({ workspace, node }: { workspace: Workspace; node: NodeId }) {
         <p class="detail">Older edits are still being downloaded to this computer.</p>
       )}
       <ol class="timeline">
-        {mergeTyping(page.items).map((item) => {
+        {items.map((item, index) => {
           const isPlacement =
             !item.otherNode && (item.changes.includes("moved") || item.changes.includes("created"));
           const hasOtherContent =
@@ -130,9 +132,7 @@ function Timeline({ workspace, node }: { workspace: Workspace; node: NodeId }) {
                 ` ${item.changes.includes("created") ? "in" : "into"} “${item.parentLabel}”`}
               <div class="detail">{formatTime(item.timeMillis!)}</div>
               {(item.label || item.text) && (
-                <blockquote>
-                  {[item.label, formatMarkedText(item)].filter(Boolean).join("\n")}
-                </blockquote>
+                <blockquote>{[item.label, texts[index]].filter(Boolean).join("\n")}</blockquote>
               )}
               <div class="card-actions">
                 {item.otherNode && (

@@ -1,7 +1,7 @@
 import { useState } from "preact/hooks";
 import { ApiError } from "../../api/client";
 import type { ItemPage, MemoryItem, Operation } from "../../api/types";
-import { flattenScripts } from "../../page/clipboard/scripts";
+import { formatMarkedText } from "../../page/model/marked-text";
 import type { CommandBase } from "../state/command-base";
 import { findDestination } from "../outline/destination";
 import { useQuery } from "../state/use-query";
@@ -18,7 +18,7 @@ import {
 
 /** An entry of a DITA map has its title in an attribute, or in its topic. */
 async function loadTitle({ api }: Workspace, item: MemoryItem): Promise<string> {
-  if (item.label || item.text || item.nodeCount === 1) return item.label || flattenScripts(item);
+  if (item.label || item.text || item.nodeCount === 1) return item.label || formatMarkedText(item);
   const { children } = await api.getNode(item.node);
   const [own, ...others] = await api.getLocations([item.node, ...children.slice(0, 2)]);
   const topic = item.type === "section" ? undefined : others.find((other) => other?.isSection);
@@ -73,7 +73,7 @@ function MemoryCard(props: { workspace: Workspace; item: MemoryItem; shownTitle:
       </div>
       {item.timeMillis && <div class="detail">Deleted by {formatOrigin(item)}</div>}
       {match && match.node !== node && (
-        <blockquote>{flattenScripts(match) || match.label}</blockquote>
+        <blockquote>{formatMarkedText(match) || match.label}</blockquote>
       )}
       <div class="card-actions">
         <ActionButton

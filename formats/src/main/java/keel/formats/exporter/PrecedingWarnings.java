@@ -82,11 +82,22 @@ public final class PrecedingWarnings {
       if (reused != null) {
         finder.searchNodes(tree.getChildren(reused), presenter.enterReuse(ancestor));
       }
-      List<Id> siblings = tree.getChildren(ancestor);
-      finder.searchNodes(
-          siblings.subList(0, siblings.indexOf(path.get(depth + 1).id())), presenter);
+      finder.searchNodes(listEarlierSiblings(tree, ancestor, path.get(depth + 1).id()), presenter);
     }
     return finder.warnings;
+  }
+
+  /** Returns the visible children of {@code parent} before {@code child}, which may be deleted. */
+  private static List<Id> listEarlierSiblings(ManualTree tree, NodeView parent, Id child) {
+    List<Id> siblings = tree.getChildren(parent);
+    int index = siblings.indexOf(child);
+    if (index >= 0 || siblings.isEmpty()) {
+      return siblings.subList(0, Math.max(0, index));
+    }
+    return tree.getDocument().getAllChildren(parent.id()).stream()
+        .takeWhile(id -> !id.equals(child))
+        .filter(new HashSet<>(siblings)::contains)
+        .toList();
   }
 
   /**

@@ -163,6 +163,7 @@ final class SearchIndex {
   private void writeManifest(JsonGenerator json) throws IOException {
     json.writeStartObject();
     json.writeStringField("tokenPattern", SearchTokens.PATTERN.pattern());
+    json.writeStringField("exponentStart", SearchTokens.EXPONENT_START.pattern());
     json.writeNumberField("entryCount", entryCount);
     json.writeNumberField("maxTokenLength", SearchTokens.MAX_LENGTH);
     json.writeObjectFieldStart("foldedCharacters");

@@ -27,12 +27,22 @@ final class SearchTokens {
                   "[\\u0e00-\\u0eff\\u2c00-\\u2dff\\u3040-\\ud7af\\uf900-\\ufdff\\ufe70-\\ufefc\\uff10-\\uff19\\uff41-\\uff5a\\uff66-\\uffdc]",
                   "[a-z\\u00df-\\u00f6\\u00f8-\\u0dff\\u0f00-\\u1fff]"));
 
+  /**
+   * Matches between a number and its superscript digits, where folding puts a "^": 10⁵ is not 105.
+   * The syntax is valid in Java and in JavaScript.
+   */
+  static final Pattern EXPONENT_START = Pattern.compile("(?<=[0-9])(?=[⁺⁻]?[⁰¹²³⁴-⁹])");
+
   /** The replacement of each character that folding changes. */
   static final Map<Character, String> FOLDED_CHARACTERS = createFoldingTable();
 
   private SearchTokens() {}
 
-  static void forEachToken(String text, Consumer<String> consumer) {
+  static void forEachToken(String source, Consumer<String> consumer) {
+    String text =
+        source.chars().allMatch(unit -> unit < 0x80)
+            ? source
+            : EXPONENT_START.matcher(source).replaceAll("^");
     StringBuilder folded = new StringBuilder(text.length());
     for (int index = 0; index < text.length(); index++) {
       char character = text.charAt(index);

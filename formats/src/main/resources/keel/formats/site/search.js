@@ -21,6 +21,7 @@ class Query {
   /** Each word of `text`, or phrase in double quotes, is a term. */
   constructor(text, manifest) {
     this.foldedCharacters = manifest.foldedCharacters;
+    this.exponentStart = new RegExp(manifest.exponentStart, "g");
     this.tokenPattern = new RegExp(manifest.tokenPattern, "g");
     const terms = this.foldText(text)
       .split('"')
@@ -50,7 +51,9 @@ class Query {
 
   foldText(text) {
     if (!/[^ -~]/.test(text)) return text.toLowerCase();
-    return text.replace(/[^ -@[-~]/g, (character) => this.foldedCharacters[character] ?? character);
+    return text
+      .replace(this.exponentStart, "^")
+      .replace(/[^ -@[-~]/g, (character) => this.foldedCharacters[character] ?? character);
   }
 
   listTokens(term) {

@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import keel.core.Conflict;
 import keel.core.DocumentView;
@@ -93,6 +94,15 @@ public final class PageWriter {
           node.id().equals(pageSection));
     }
     json.writeEndArray();
+  }
+
+  /**
+   * Writes the warnings outside the page that govern it. The tree of {@code presenter} must have
+   * whole child lists, which {@link #getView} has not.
+   */
+  public void writeInheritedWarnings(JsonGenerator json, Presenter presenter) throws IOException {
+    new PresentationWriter(json, presenter)
+        .writeInheritedWarnings(presenter.tree.getNode(Objects.requireNonNull(pageSection)));
   }
 
   /** Writes the section that holds {@code id}, and the nodes with text of {@code extraNodes}. */
@@ -320,13 +330,22 @@ public final class PageWriter {
       json.writeStringField("attribute", conflict.attribute());
       json.writeNumberField("from", conflict.from());
       json.writeNumberField("to", conflict.to());
+      List<Conflict.Side> sides =
+          conflict.sides().stream().filter(side -> side.value() != null).toList();
       json.writeArrayFieldStart("values");
-      for (Conflict.Side side : conflict.sides()) {
-        if (side.value() != null) {
-          json.writeString(side.value());
-        }
+      for (Conflict.Side side : sides) {
+        json.writeString(side.value());
       }
       json.writeEndArray();
+      if (sides.stream().anyMatch(side -> !side.marks().isEmpty())) {
+        json.writeArrayFieldStart("sides");
+        for (Conflict.Side side : sides) {
+          json.writeStartObject();
+          NodeJson.writeMarks(json, side.marks());
+          json.writeEndObject();
+        }
+        json.writeEndArray();
+      }
       json.writeEndObject();
     }
     json.writeEndArray();

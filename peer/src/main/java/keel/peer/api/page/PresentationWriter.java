@@ -7,10 +7,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import keel.core.Id;
 import keel.core.NodeView;
+import keel.formats.exporter.PrecedingWarnings;
 import keel.formats.html.BodyRenderer;
 import keel.formats.json.Json;
 import keel.formats.presentation.Link;
+import keel.formats.presentation.ManualTree;
 import keel.formats.presentation.Presentation;
 import keel.formats.presentation.PresentedText;
 import keel.formats.presentation.Presenter;
@@ -93,6 +96,36 @@ final class PresentationWriter {
       json.writeEndArray();
     }
     json.writeEndObject();
+  }
+
+  /** Writes the warnings that the export of {@code section} repeats, as that renders them. */
+  void writeInheritedWarnings(NodeView section) throws IOException {
+    json.writeArrayFieldStart("inheritedWarnings");
+    for (Map.Entry<Id, PrecedingWarnings.Warning> warning :
+        PrecedingWarnings.listWarnings(presenter, section).entrySet()) {
+      Id id = warning.getKey();
+      json.writeStartObject();
+      json.writeStringField("node", id.toString());
+      json.writeBooleanField("hasConflict", hasValueConflict(id));
+      json.writeArrayFieldStart("elements");
+      BodyRenderer renderer =
+          new BodyRenderer(
+              presenter, new BodyRenderer.Page() {}, new ElementWriter(), MAX_REUSED_COUNT);
+      renderer.renderExcerpt(id, warning.getValue().presenter());
+      renderer.renderNotices(warning.getValue().listConditionNotices(id));
+      json.writeEndArray();
+      json.writeEndObject();
+    }
+    json.writeEndArray();
+  }
+
+  private boolean hasValueConflict(Id root) {
+    ManualTree tree = presenter.tree;
+    List<Id> ids = new ArrayList<>(List.of(root));
+    for (int index = 0; index < ids.size(); index++) {
+      ids.addAll(tree.getChildren(tree.getNode(ids.get(index))));
+    }
+    return ids.stream().anyMatch(id -> !tree.getDocument().getValueConflicts(id).isEmpty());
   }
 
   private void writeTitle(NodeView node, Presentation presentation) throws IOException {

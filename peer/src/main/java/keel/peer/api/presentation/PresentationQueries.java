@@ -3,10 +3,13 @@ package keel.peer.api.presentation;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import keel.core.DocumentView;
 import keel.core.document.Document;
 import keel.formats.presentation.ManualTree;
@@ -20,6 +23,7 @@ import keel.peer.past.SelectedState;
 import keel.peer.past.StateSelector;
 import keel.storage.Replica;
 import keel.storage.past.PastState;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs queries with a {@link Presenter}. A query starts on the event loop, where a small one costs
@@ -36,6 +40,8 @@ public final class PresentationQueries {
   public interface Query {
     void writeFields(JsonGenerator json, Presenter presenter) throws IOException;
   }
+
+  private record PresentedQuery(Query query, Presenter presenter) {}
 
   private final Replica replica;
   private final PastStates pastStates;
@@ -56,7 +62,7 @@ public final class PresentationQueries {
   public void answerQuery(Exchange exchange, Query query) {
     StateSelector selector = StateSelector.parseState(exchange);
     if (selector instanceof StateSelector.Present) {
-      answerQuery(exchange, replica.getDocument(), _ -> {}, query);
+      answerQuery(exchange, replica.getDocument(), _ -> {}, query, null);
     } else {
       answerOnState(exchange, selector, _ -> query);
     }
@@ -64,29 +70,49 @@ public final class PresentationQueries {
 
   /**
    * Replies with {@code loopFields}, which run once and on the event loop, and then {@code query}.
-   * Both see the present state, which {@code view} shows.
+   * Both see the present state, which {@code view} shows. {@code documentQuery} follows, and also
+   * sees the children that {@code view} omits.
    */
   public void answerQuery(
-      Exchange exchange, DocumentView view, JsonFields loopFields, Query query) {
+      Exchange exchange,
+      DocumentView view,
+      JsonFields loopFields,
+      Query query,
+      @Nullable Query documentQuery) {
     byte[] first = JsonFields.encodeObject(loopFields);
     Document document = replica.getDocument();
     try {
-      Presenter presenter =
-          new Presenter(
-              new ManualTree(view, EVENT_LOOP_READ_LIMIT, types),
-              () -> {
-                if (targets.isAwaited(document)) {
-                  throw new ManualTree.ReadLimitException();
-                }
-                return targets.getValueOrDefault(TargetIndex.EMPTY);
-              });
-      sendReply(exchange, first, query, presenter, document::createSnapshot);
+      List<PresentedQuery> parts = new ArrayList<>();
+      parts.add(new PresentedQuery(query, createLimitedPresenter(view)));
+      if (documentQuery != null) {
+        parts.add(new PresentedQuery(documentQuery, createLimitedPresenter(document)));
+      }
+      sendReply(exchange, first, parts, document::createSnapshot);
     } catch (ManualTree.ReadLimitException e) {
       DocumentView snapshot = document.createSnapshot();
       exchange.runStepOn(
           requestWorker,
-          _ -> sendReply(exchange, first, query, createPresenter(snapshot), () -> snapshot));
+          _ -> {
+            Presenter presenter = createPresenter(snapshot);
+            List<PresentedQuery> parts =
+                Stream.concat(Stream.of(query), Stream.ofNullable(documentQuery))
+                    .map(each -> new PresentedQuery(each, presenter))
+                    .toList();
+            sendReply(exchange, first, parts, () -> snapshot);
+          });
     }
+  }
+
+  /** Returns a presenter for the event loop, which throws instead of reading much or waiting. */
+  private Presenter createLimitedPresenter(DocumentView view) {
+    return new Presenter(
+        new ManualTree(view, EVENT_LOOP_READ_LIMIT, types),
+        () -> {
+          if (targets.isAwaited(replica.getDocument())) {
+            throw new ManualTree.ReadLimitException();
+          }
+          return targets.getValueOrDefault(TargetIndex.EMPTY);
+        });
   }
 
   /** Runs {@code query} on a worker, on {@code snapshot}, which the caller no longer uses. */
@@ -97,8 +123,7 @@ public final class PresentationQueries {
             sendReply(
                 exchange,
                 JsonFields.encodeObject(_ -> {}),
-                query,
-                createPresenter(snapshot),
+                List.of(new PresentedQuery(query, createPresenter(snapshot))),
                 () -> snapshot));
   }
 
@@ -144,14 +169,19 @@ public final class PresentationQueries {
   private void sendReply(
       Exchange exchange,
       byte[] firstObject,
-      Query query,
-      Presenter presenter,
+      List<PresentedQuery> parts,
       Supplier<DocumentView> snapshot) {
     byte[] secondObject =
         JsonFields.encodeObject(
             json -> {
-              query.writeFields(json, presenter);
-              if (presenter.hasMissedTarget() && targets.isOutdated(presenter.tree.getDocument())) {
+              boolean isIndexing = false;
+              for (PresentedQuery part : parts) {
+                part.query.writeFields(json, part.presenter);
+                isIndexing |=
+                    part.presenter.hasMissedTarget()
+                        && targets.isOutdated(part.presenter.tree.getDocument());
+              }
+              if (isIndexing) {
                 json.writeBooleanField("isIndexing", true);
                 targets.scheduleBuild(snapshot);
               }

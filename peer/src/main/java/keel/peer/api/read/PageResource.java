@@ -97,7 +97,10 @@ public final class PageResource implements Handler, ReplicaListener {
             json.writeEndObject();
           }
         },
-        writer::writePresentations);
+        writer::writePresentations,
+        "true".equals(exchange.getQueryParameter("inheritedWarnings"))
+            ? writer::writeInheritedWarnings
+            : null);
   }
 
   private static Map<Id, Integer> parseWindows(Exchange exchange, Id rootId) {

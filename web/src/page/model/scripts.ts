@@ -1,6 +1,6 @@
 /** Writes superscripts and subscripts in plain text, in which 10⁴ must not become 104. */
 import type { Mark, NewNode } from "../../api/types";
-import { getFormat } from "../model/vocabulary";
+import { getFormat } from "./vocabulary";
 
 const PLAIN_CHARACTERS = "0123456789+-−()";
 const SCRIPTS = {

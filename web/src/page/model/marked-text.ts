@@ -1,11 +1,17 @@
 /** Writes a marked text so that two versions that print differently never read alike. */
 import type { Mark, NewNode } from "../../api/types";
-import { flattenScripts, formatScript } from "../../page/clipboard/scripts";
+import { flattenScripts, formatScript } from "./scripts";
+import { getFormat } from "./vocabulary";
 
 const OBJECT_ATTRIBUTE = "keel-object";
 
 /** The attributes that change no printed word or target, or that `flattenScripts` has written. */
 const SILENT_ATTRIBUTE = /^(id|xml:id|class|role|quantityToleranceType|keel-(?!target$).*)$/;
+
+/** The element names and roles of struck-out text, which reads as valid without its line. */
+const DELETION_NAME = /^(del|s|line-through|strikethrough)$/;
+
+type MarkedText = Pick<NewNode, "text" | "marks">;
 
 function formatObjectContent(xml: string): string {
   const text = xml
@@ -36,14 +42,36 @@ function describeMark({ type, attributes }: Mark): string {
   return `[${type}${values.length > 0 ? ": " : ""}${values.join(", ")}]`;
 }
 
-export function formatMarkedText({
-  text = "",
-  marks = [],
-}: Pick<NewNode, "text" | "marks">): string {
+/** Returns the name of a format with the words that have it, or "" if `mark` needs no name. */
+function describeFormat(mark: Mark, words: string, namesAllFormats: boolean): string {
+  const { type, attributes } = mark;
+  if (DELETION_NAME.test(type) || DELETION_NAME.test(attributes.role ?? ""))
+    return ` [deleted: ${words}]`;
+  return namesAllFormats ? ` [${getFormat(mark) ?? attributes.role ?? type}: ${words}]` : "";
+}
+
+/** Formats texts that are shown together. Those that differ only in a format, such as bold, name it. */
+export function formatVersions(versions: readonly MarkedText[]): string[] {
+  const forms = versions.map(
+    (each) => [formatMarkedText(each), formatMarkedText(each, true)] as const,
+  );
+  const longFormsByShort = new Map(forms);
+  const ambiguous = new Set(
+    forms.flatMap(([short, long]) => (longFormsByShort.get(short) === long ? [] : short)),
+  );
+  return forms.map(([short, long]) => (ambiguous.has(short) ? long : short));
+}
+
+export function formatMarkedText(
+  { text = "", marks = [] }: MarkedText,
+  namesAllFormats = false,
+): string {
+  const source = text;
   // From the end, so that the offsets of the remaining marks stay valid.
   let shifted = marks;
   for (const mark of marks.toSorted((first, second) => second.to - first.to)) {
-    const description = describeMark(mark);
+    const description =
+      describeMark(mark) || describeFormat(mark, source.slice(mark.from, mark.to), namesAllFormats);
     const { to } = mark;
     text = text.slice(0, to) + description + text.slice(to);
     shifted = shifted.map((each) => ({
