@@ -1285,6 +1285,7 @@ paths:
               properties:
                 nodes: { type: array, maxItems: 16, items: { type: string } }
                 idleMillis: { type: integer, minimum: 0, description: "The time since the user's latest input. Send such renewals one at a time." }
+                replaces: { type: string, description: "A burst that this start ends. What that has deferred for `nodes` stays deferred." }
       responses:
         "200":
           description: Success
@@ -1964,7 +1965,8 @@ components:
         afterMarks: { type: array, items: { $ref: "#/components/schemas/Mark" } }
         printedBefore: { type: string, description: "With `printedAfter`, the text with its footnotes, references and other generated words, if it has any" }
         printedAfter: { type: string }
-        authors: { type: array, items: { type: string }, description: "In a comparison with `authors=true`, those who edited the node since the baseline" }
+        content: { type: string, description: "The first texts in an added, deleted, restored or moved node that has none of its own, such as a row" }
+        authors: { type: array, items: { type: string }, description: "In a comparison with `authors=true`, those whose edits can have caused this change" }
         location: { $ref: "#/components/schemas/Location" }
         source: { $ref: "#/components/schemas/Location" }
     EditPage:
@@ -2255,6 +2257,7 @@ components:
         id: { type: string }
         location: { $ref: "#/components/schemas/Location" }
         quote: { type: string }
+        printedQuote: { type: string, description: "How the quote read, if that differs from its characters, as 10^5 does from 105" }
         from: { type: integer, description: "With `to`, the present range; empty for a whole node, or if the text is deleted" }
         to: { type: integer }
         replacement: { type: string }
@@ -2303,6 +2306,7 @@ components:
         node: { type: string }
         status: { enum: [draft, approved, changed, unchecked] }
         statusText: { type: string, description: "The line of a printed sheet, which names the approvers of the subsections too" }
+        hasDraftSubsection: { type: boolean, description: "Present if `status` is `changed` only because a subsection is a draft" }
         approval: { $ref: "#/components/schemas/Decision", description: That of its own content }
     ApprovalStatuses:
       type: object
@@ -2389,7 +2393,11 @@ components:
     HullMarkingRequest:
       type: object
       required: [hulls]
-      properties: { hulls: { type: array, description: Empty for all hulls, items: { type: string } }, author: { type: string } }
+      properties:
+        hulls: { type: array, description: Empty for all hulls, items: { type: string } }
+        previous: { type: array, description: The hulls that the author saw. Another marking stays as a side of a conflict., items: { type: string } }
+        baseVersion: { type: string, description: As `base.version` of an edit }
+        author: { type: string }
     HullReceipt:
       type: object
       required: [edit]
@@ -2668,7 +2676,7 @@ components:
       properties:
         hasRow: { type: boolean }
         cell:
-          description: With `POST /locations?cells=true`, the table cell that holds the node. A title is the row's first cell or the column's heading.
+          description: In a change, and with `POST /locations?cells=true`, the table cell that holds the node. A title is the row's first cell or the column's heading.
           type: object
           properties: { rowIndex: { type: integer }, columnIndex: { type: integer }, rowTitle: { type: string }, columnTitle: { type: string } }
         ancestors: { type: array, items: { $ref: "#/components/schemas/Summary" } }

@@ -28,3 +28,5 @@ without a restart took 1.6 s in that run.
 | The tests' JVM did not exit within 30 s. | `Process.onExit` on a process that has already exited polls its id. The thread dump showed that poll, so the id had been reused. `keel cluster` had the same call. | Only a live process is waited for. |
 | The tests of a catch-up during a word waited in vain for its merge (2 of 10 runs). | A fast machine saved the 401 edits within 2 s. They then count as live edits, which a burst rightly defers. | The edits span at least 2.5 s. |
 | After that catch-up, "125" and Enter had no conflict with "346". | The expectation held for one order of device ids, and the fixture now gives the other. There the paragraph break separates the two numbers. | Both orders run, and each case also asserts the shown text. |
+| After that catch-up, "125" and Enter had a conflict in some runs only: in 1 of 6, and in 24 of 24 on a busier machine. | Authors merge as live typists if their edits are at most 10 s apart, and the set-up took about that long. | The edits span 10.5 s, and both orders of device ids expect the conflict. |
+| The 500 random commands took up to 90 of their 180 s. | Playwright searches all earlier steps for each `expect`, which took 15 s of CPU time for 2,700 calls and their polls. The rest is 8,900 requests in sequence. | The waits and comparisons of the loop make no step unless they fail. |

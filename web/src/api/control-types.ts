@@ -12,6 +12,8 @@ export interface CommentThread {
   id: string;
   location: NodeLocation;
   quote: string;
+  /** How `quote` read, if that differs from its characters. */
+  printedQuote?: string;
   /** With `to`, the present range. It is empty for a whole node, or if the text is deleted. */
   from: number;
   to: number;
@@ -44,6 +46,8 @@ export interface ApprovalStatus {
   status: "draft" | "approved" | "changed" | "unchecked";
   /** The line of a printed sheet. */
   statusText: string;
+  /** Present if `status` is "changed" only because a subsection is a draft. */
+  hasDraftSubsection?: true;
   approval?: Decision;
 }
 

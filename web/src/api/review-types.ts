@@ -27,6 +27,8 @@ export interface Change {
   /** The two texts with their footnotes, references and other generated words. */
   printedBefore?: string;
   printedAfter?: string;
+  /** The text in a row, or other node without a title, that was added, deleted, restored or moved. */
+  content?: string;
   /** Only a comparison has them. */
   authors?: string[];
   location?: NodeLocation;

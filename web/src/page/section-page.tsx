@@ -53,6 +53,8 @@ export class SectionPage implements Page {
   private readonly pictures: PagePictures;
   /** Who deleted a node of the page, if this tab saw it happen. */
   private readonly deleters = new Map<NodeId, string>();
+  /** The undo groups of the shell's commands, and of their undos. */
+  private readonly commandGroups = new Set<string>();
   /** The section that the page is opening by itself, because the caret's text went there. */
   private followedSection: NodeId | null = null;
   private areControlsOutdated = false;
@@ -168,7 +170,9 @@ export class SectionPage implements Page {
   }
 
   addUndoStep(edit: string): void {
-    this.session.savedEdits.addEdit(this.editor.beginStep(null), edit);
+    const group = this.editor.beginStep(null);
+    this.commandGroups.add(group);
+    this.session.savedEdits.addEdit(group, edit);
     this.showState();
   }
 
@@ -214,7 +218,10 @@ export class SectionPage implements Page {
 
   setEditable(isEditable: boolean): void {
     const { view } = this.editor;
-    if (view.editable !== isEditable) view.setProps({ editable: () => isEditable });
+    if (view.editable === isEditable) return;
+    view.setProps({ editable: () => isEditable });
+    this.scroller.querySelector<HTMLButtonElement>(".page-add")!.disabled = !isEditable;
+    this.showState();
   }
 
   setCollaborators(collaborators: readonly Collaborator[]): void {
@@ -332,6 +339,7 @@ export class SectionPage implements Page {
         editor.selection = history.restoreSkippedSelection(saved[0]!, reply.skipped, selection);
         this.host.showNotice(SKIPPED_UNDO_NOTICE);
       }
+      if (saved[0]?.kind === "undo") this.reportCommandUndo(saved[0], !!reply.skipped?.length);
     }
     this.updateSharing();
     this.clipboard.handleRead(session.model, saved);
@@ -343,6 +351,16 @@ export class SectionPage implements Page {
     this.shownWindows = windows;
     keepScrollPosition(this.scroller, () => editor.render());
     requestAnimationFrame(() => this.moveWindows());
+  }
+
+  /** A user who presses Ctrl+Z in the text does not look at the outline or another section. */
+  private reportCommandUndo(undo: Extract<Intent, { kind: "undo" }>, isSkipped: boolean): void {
+    if (!this.commandGroups.delete(undo.undoneGroup)) return;
+    this.commandGroups.add(undo.group);
+    if (isSkipped || !this.editor.view.hasFocus()) return;
+    const message =
+      "That reversed your last command in the outline, a panel or a dialog. The Edits panel shows what has changed.";
+    this.host.showNotice({ message, key: "command-undo" });
   }
 
   /** Restates the selection in the new model, and follows the caret if its text has left the page. */
@@ -475,7 +493,7 @@ export class SectionPage implements Page {
       tone: deleted ? "deleted" : "retained",
       message: deleted
         ? `${deletion} Its text and what you type here are kept, but are not in the manual until you restore it.`
-        : `This ${name} is incomplete: it was deleted while someone moved content into it.`,
+        : `This ${name} is incomplete: it was deleted, and is shown only for the content that was moved or restored into it.`,
       restore: () => this.restoreNode(node.id),
     };
   }

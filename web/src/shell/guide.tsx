@@ -2,6 +2,7 @@ import { useEffect } from "preact/hooks";
 import type { PeopleReply } from "../api/people-types";
 import { preferences } from "./state/preferences";
 import { IconButton } from "./widgets/icon";
+import { ActionButton } from "./widgets/parts";
 import type { Workspace } from "./state/workspace";
 
 interface Step {
@@ -25,10 +26,15 @@ async function openTourSection({ api, navigation }: Workspace): Promise<void> {
   if (hit) navigation.navigateTo(hit.id, true);
 }
 
-/** Enrols them on this computer. The last stays signed in. */
+/** Enrols them on this computer, unless an earlier tour has. The last stays signed in. */
 async function addSamplePeople(workspace: Workspace): Promise<void> {
   await workspace.page?.waitUntilSaved();
+  const { items } = await workspace.api.requestJson<PeopleReply>("GET", "/people");
   for (const [name, roles] of Object.entries(SAMPLE_PEOPLE)) {
+    if (items.some((person) => person.name === name)) {
+      await switchPerson(workspace, name);
+      continue;
+    }
     const body = { name, roles, adminKey: preferences.demoKey.value };
     const { code } = await workspace.api.requestJson<{ code: string }>("POST", "/people", { body });
     await workspace.account.signIn("/enrolments", { code, passphrase: SAMPLE_PASSPHRASE });
@@ -121,12 +127,13 @@ export function Guide({ workspace }: { workspace: Workspace }) {
         <p>{step.text}</p>
       </div>
       {action && (
-        <button
-          class="button"
-          onClick={() => workspace.feedback.runAction(() => action.run(workspace))}
+        <ActionButton
+          key={index}
+          workspace={workspace}
+          action={() => Promise.resolve(action.run(workspace))}
         >
           {action.label}
-        </button>
+        </ActionButton>
       )}
       {!step.isDone && (
         <button class="button primary" onClick={advance}>

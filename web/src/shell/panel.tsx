@@ -66,6 +66,7 @@ export const PANELS = [
 export function PanelButtons({ workspace }: { workspace: Workspace }) {
   const { panel, feedback } = workspace;
   const { offlineEndMillis } = workspace.monitor;
+  const announcedPeriod = useRef("");
   useSignalEffect(() => {
     const period = String(offlineEndMillis.value ?? "");
     if (period === "" || period === preferences.seenOfflinePeriod.value) return;
@@ -74,6 +75,8 @@ export function PanelButtons({ workspace }: { workspace: Workspace }) {
       preferences.seenOfflinePeriod.value = period;
       return;
     }
+    if (announcedPeriod.current === period) return;
+    announcedPeriod.current = period;
     return untracked(() =>
       feedback.showNotice({
         key: "offline-changes",

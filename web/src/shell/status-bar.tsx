@@ -39,7 +39,7 @@ function SaveIndicator({ workspace }: { workspace: Workspace }) {
       </Indicator>
     );
   }
-  const copyText = () => navigator.clipboard.writeText(workspace.page!.getUnsavedText());
+  const copyText = () => navigator.clipboard.writeText(workspace.getUnsavedText());
   return (
     <Indicator id="save-state" icon="warning" tone="danger" state="stalled">
       <span role="alert">Not saved yet. {isDisconnected ? "Keep this tab open." : error}</span>

@@ -7,7 +7,7 @@ import { EmptyState } from "./widgets/parts";
 import { Search } from "./widgets/search";
 import { Splitter } from "./widgets/splitter";
 import { Icon } from "./widgets/icon";
-import { formatTitle } from "./state/wording";
+import { formatTime, formatTitle } from "./state/wording";
 import type { Workspace } from "./state/workspace";
 import { Comparison } from "./publish/comparison";
 import { HullSelect } from "./publish/hulls";
@@ -140,6 +140,34 @@ function Sheet({ reply, node, onOpen }: SectionProps & { node: NodeId }) {
   );
 }
 
+/** Says why the shown release is not the one in force. `releases` has the latest first. */
+function ReleaseWarning({ workspace, view, releases }: ViewerProps & { releases: Release[] }) {
+  const shown = releases.find(({ id }) => id === view.state.release);
+  if (!shown) return null;
+  const needsSigner = workspace.account.state.value?.isRequired;
+  const current = releases.find(
+    ({ signer, withdrawal }) => !withdrawal && (signer !== null || !needsSigner),
+  );
+  const isSuperseded = current && releases.indexOf(current) < releases.indexOf(shown);
+  const { withdrawal } = shown;
+  if (!withdrawal && !isSuperseded) return null;
+  return (
+    <div class={withdrawal ? "release-warning withdrawn" : "release-warning"} role="alert">
+      {withdrawal
+        ? `Do not use this release. ${withdrawal.author} withdrew it ${formatTime(withdrawal.timeMillis)}: ${withdrawal.reason}`
+        : "A later release has been issued."}
+      {current && (
+        <button
+          class="button"
+          onClick={() => workspace.viewer.openView({ ...view, state: { release: current.id } })}
+        >
+          Open {formatState({ release: current.id }, releases)}
+        </button>
+      )}
+    </div>
+  );
+}
+
 export function Viewer({ workspace, view }: ViewerProps) {
   const releases = useReleases(workspace).value ?? [];
   const { value: reply, error } = useSection(workspace, view);
@@ -168,6 +196,7 @@ export function Viewer({ workspace, view }: ViewerProps) {
             )}
             {reply?.hasNode === false && <span>What you opened is not in this version.</span>}
           </div>
+          <ReleaseWarning workspace={workspace} view={view} releases={releases} />
           {reply ? (
             <Sheet reply={reply} node={view.node} onOpen={openNode} />
           ) : (

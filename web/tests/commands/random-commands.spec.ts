@@ -1,4 +1,5 @@
 /** Random commands on random selections, compared with a model, while a second peer edits. */
+import { isDeepStrictEqual } from "node:util";
 import type { NodeId, Operation } from "../../src/api/types";
 import { expect, test, waitForConvergence } from "../support/fixtures";
 import type { TestPeer } from "../support/peer";
@@ -55,10 +56,12 @@ class Trial {
               .join(""),
           ]
         : describeTree(root);
-    const expectTree = async (expected: string[], stage: string) =>
-      expect(describe(await readTree(peer, section, knownIds)), `${stage}, ${context}`).toEqual(
-        expected,
-      );
+    const expectTree = async (expected: string[], stage: string) => {
+      const actual = describe(await readTree(peer, section, knownIds));
+      // The time of an `expect` grows with the number of earlier ones, so it only reports a difference.
+      if (!isDeepStrictEqual(actual, expected))
+        expect(actual, `${stage}, ${context}`).toEqual(expected);
+    };
     const listSelected = () => model.listSelected(action.selection).map(({ node }) => node);
 
     await this.showModel(model);

@@ -26,8 +26,10 @@ export class BurstSchedule {
       await page.route("**/bursts/*", (route) => resetDeferralAge(route).catch(() => {}));
       page.on("request", (request) => {
         const word = request.headers()["keel-word"];
+        const endsBurst =
+          request.method() === "DELETE" || request.postData()?.includes('"replaces"');
         if (word === "unfinished") schedule.pagesInWord.add(page);
-        else if (word || request.method() === "DELETE") schedule.pagesInWord.delete(page);
+        else if (word || endsBurst) schedule.pagesInWord.delete(page);
       });
       await typist.selectText("Pumps|");
     }

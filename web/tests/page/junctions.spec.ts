@@ -158,3 +158,29 @@ for (const [text, expected] of [
     await ann.expectExport(`para:${expected}`);
   });
 }
+
+for (const [oldTitle, title, keys, expected] of [
+  ["Pump ", "Pump 40", "1 2 5 0", "Pump 1250 40"],
+  ["Pump 40", "Pump 975", "Backspace Backspace 5 5", "Pump 975 55"],
+  ["Pump 40", "Pump 400", "5", "Pump 400 5"],
+  ["Pump 40", "Main pump 40", "Backspace 5", "Main pump 45"],
+] as const) {
+  test(`${keys} in a title that has just become "${title}" forms no word with a colleague's`, async ({
+    openRemoteTypists,
+  }) => {
+    const [ann, bo] = await openRemoteTypists("Go");
+    const heading = ann.page.locator(".ProseMirror h1");
+    const setTitle = async (label: string) => {
+      await bo.peer.submitEdit("Bo", { op: "relabel", node: ann.id, label });
+      await expect.poll(() => heading.textContent()).toBe(label);
+    };
+    await setTitle(oldTitle);
+    await ann.selectText(`${oldTitle}|`);
+    await setTitle(title);
+
+    for (const key of keys.split(" ")) await ann.page.keyboard.press(key);
+
+    await ann.waitUntilSynchronized();
+    expect((await bo.peer.api.getNode(ann.id)).label).toBe(expected);
+  });
+}

@@ -197,8 +197,11 @@ test("a user who never pauses gets a colleague's edit between two words", async 
   expect(await ann.readSectionText()).toBe(`Wait. Stop. Go${" on".repeat(wordCount)}`);
 });
 
-/** Exceeds `CompositionPolicy.minBacklogMillis`. Edits that span less time are deferred as live ones. */
-const BACKLOG_SPAN_MILLIS = 2500;
+/**
+ * Exceeds `CompositionPolicy.minBacklogMillis`, below which edits are deferred as live ones, and the
+ * 10 s within which authors merge as live typists. So no result depends on the machine's speed.
+ */
+const BACKLOG_SPAN_MILLIS = 10_500;
 
 /** Ann types "1", and then catches up with Bo's "346" at the same offset. */
 async function catchUpInsideWord(ann: Typist, bo: Typist): Promise<void> {
@@ -226,25 +229,25 @@ test("a catch-up does not hide the word that is being typed", async ({ openRemot
   expect(text).toBe("Use 1 Nm");
 });
 
-for (const { keys, isSwapped = false, expectedText, expectedSides } of [
+for (const { keys, isSwapped, expectedText, expectedSides } of [
   {
     keys: "2 7 Backspace 5",
+    isSwapped: false,
     expectedText: "Use 125 Nm",
     expectedSides: ["Use 125 Nm", "Use 346 Nm"],
   },
   {
     keys: "2 Control+z 4 8",
+    isSwapped: false,
     expectedText: "Use 48 Nm",
     expectedSides: ["Use 48 Nm", "Use 346 Nm"],
   },
-  // The device ids order the two numbers. Only this order puts the paragraph break between them.
-  { keys: "2 5 Enter", expectedText: "Use 125\n346 Nm", expectedSides: [] },
-  {
+  ...[false, true].map((isSwapped) => ({
     keys: "2 5 Enter",
-    isSwapped: true,
+    isSwapped,
     expectedText: "Use 125\n Nm",
     expectedSides: ["Use 125\u2029 Nm", "Use 346 Nm"],
-  },
+  })),
 ]) {
   test(`a catch-up is merged during a word, which stays whole after ${keys}${isSwapped ? ", with swapped device ids" : ""}`, async ({
     openRemoteTypists,
@@ -344,4 +347,21 @@ test("the keys of a single user wait for no request of a burst", async ({ openSe
 
   expect(await readTexts(page)).toEqual(["Now Drain it"]);
   await section.expectExport("para:Now Drain it");
+});
+
+test("a character waits behind the keys that leave a selection of two paragraphs", async ({
+  openRemoteTypists,
+}) => {
+  const [ann, bo] = await openRemoteTypists("Close it.", "Drain it.");
+  await bo.selectText("Pumps|");
+  await ann.selectText("Pumps|");
+  await ann.waitForCarets();
+  const { held, release } = await holdReplies(ann.page, "**/bursts/*", "isGranted");
+  await ann.selectText("|Close it.", "Drain it.|");
+  await held;
+
+  for (const key of ["Control+b", "End", ..." Now"]) await ann.page.keyboard.press(key);
+  release();
+
+  expect(await ann.readSectionText()).toBe("Close it.\nDrain it. Now");
 });

@@ -31,6 +31,50 @@ interface MergeResult {
 }
 
 const SCENARIOS: Record<string, Scenario> = {
+  "a caret key precedes the correction of a number that a colleague has changed": {
+    texts: ["Set 40 Nm."],
+    steps: [
+      "A:Set |40| Nm.",
+      "B:Set |40| Nm.",
+      "A:1280",
+      "B:975",
+      "B:<End>",
+      "A:<ArrowLeft>",
+      "A:<Backspace>",
+      "A:5",
+    ],
+    words: "Set 1250 975 Nm.",
+    expected: { paragraphs: ["Set 1250 Nm."], sides: ["Set 1250 Nm.", "Set 975 Nm."] },
+  },
+  "a selection replaces a number whose change is deferred behind another": {
+    texts: ["Dry 40", "Oiled 30"],
+    steps: [
+      "A:Dry |40|",
+      "B:|Dry 40",
+      "B:Use ",
+      "B:Oiled |30|",
+      "B:42",
+      "B:<Home>",
+      "A:Oiled |30|",
+      "A:35",
+    ],
+    words: "Use Dry 40 Oiled 35 42",
+    expected: { paragraphs: ["Use Dry 40", "Oiled 35"], sides: ["Oiled 35", "Oiled 42"] },
+  },
+  "End and Backspace precede a colleague's deferred number": {
+    texts: ["Fit it.."],
+    steps: [
+      "A:|Fit it..",
+      "B:Fit it..|",
+      "A:Now ",
+      "B: Set 125",
+      "B:<Home>",
+      "A:<End>",
+      "A:<Backspace>",
+    ],
+    words: "Now Fit it. it.. Set 125",
+    expected: { paragraphs: ["Fit it.. Set 125"], sides: ["Fit it.. Set 125", "Now Fit it."] },
+  },
   "a word crosses a join": {
     texts: ["Use", "50 bolts"],
     steps: ["A:Use|", "B:|50 bolts", "A: M", "B:<Backspace>", "A:12", "B: "],
@@ -376,29 +420,34 @@ test("the undo of an Enter in a deleted paragraph does not move the caret to the
   expect(await bo.readSectionText()).toBe("Use M8");
 });
 
-test("the undo of typing that revived a paragraph keeps a colleague's word in it", async ({
-  openRemoteTypists,
-}) => {
-  const [ann, bo] = await openRemoteTypists("Use");
-  await ann.selectText("Use|");
-  await ann.typeText("\n");
-  await expectTexts(bo.page, ["Use", ""]);
-  await bo.page.locator(".ProseMirror [data-text]").last().click();
-  await ann.undoStep();
-  await ann.waitUntilSynchronized();
-  await bo.typeText("bolts ");
-  await ann.selectText("|bolts ");
-  await ann.typeKeys("M8");
-
-  await bo.undoStep();
-  await ann.typeKeys(" ");
-  await ann.endBursts();
-  await waitForConvergence(ann.peer, bo.peer);
-
+for (const { word, expectedText, expectedSides } of [
+  { word: "Fit", expectedText: "Fit ", expectedSides: [] },
   // A sentence with a digit is one unit, so the removal of "bolts" conflicts.
-  await ann.expectExport("para:Use", "para:M8 bolts ");
-  expect((await ann.listSides()).map((side) => side.trim())).toEqual(["M8 bolts", ""]);
-});
+  { word: "M8", expectedText: "M8 bolts ", expectedSides: ["M8 bolts ", ""] },
+]) {
+  test(`the undo of typing that revived a paragraph keeps a colleague's "${word}" in it`, async ({
+    openRemoteTypists,
+  }) => {
+    const [ann, bo] = await openRemoteTypists("Use");
+    await ann.selectText("Use|");
+    await ann.typeText("\n");
+    await expectTexts(bo.page, ["Use", ""]);
+    await bo.page.locator(".ProseMirror [data-text]").last().click();
+    await ann.undoStep();
+    await ann.waitUntilSynchronized();
+    await bo.typeText("bolts ");
+    await ann.selectText("|bolts ");
+    await ann.typeKeys(word);
+
+    await bo.undoStep();
+    await ann.typeKeys(" ");
+    await ann.endBursts();
+    await waitForConvergence(ann.peer, bo.peer);
+
+    await ann.expectExport("para:Use", `para:${expectedText}`);
+    expect(await ann.listSides()).toEqual(expectedSides);
+  });
+}
 
 test("a word that is extended before a conflict leaves no part in a hidden side", async ({
   openRemoteTypists,

@@ -96,6 +96,12 @@ test("the tour of keel demo shows an approval and a change since", async ({ page
     await changeTorque(page, "64");
     await expect(page.getByTestId("approval-status")).toHaveText("Changed since approval");
     await expect(page.getByRole("complementary").locator("ins").first()).toHaveText("64");
+
+    await page.evaluate(() => localStorage.setItem("keel.guideStep", "6"));
+    await pressButton("Sign out (Ada Berg)");
+    await page.reload();
+    await page.getByRole("button", { name: "Add sample people" }).dblclick();
+    await expect(page.getByRole("button", { name: "Sign in as Ben" })).toBeVisible();
   } finally {
     demo.stdout.resume();
     demo.kill("SIGTERM");

@@ -1,5 +1,6 @@
 import { readdirSync } from "node:fs";
 import { join } from "node:path";
+import type { Route } from "@playwright/test";
 import type { Device } from "../../src/api/types";
 import { expect, test, waitForConvergence } from "../support/fixtures";
 import { runKeel } from "../support/peer";
@@ -49,4 +50,25 @@ test("the editor and the commands exchange edits by file", async ({
   await expect(computers.getByRole("status")).toContainText("Imported the file");
   await waitForConvergence(office, hull);
   await expect(page.getByRole("tree")).toContainText("Stern ramp");
+});
+
+test("an import that fails after its panel has closed shows a notice", async ({
+  startPeers,
+  openEditor,
+}) => {
+  const [peer] = await startPeers(SMALL_MANUAL, 2);
+  const page = await openEditor(peer, "Ada");
+  const panel = await openPanel(page, "People");
+  await panel.getByText("Exchange edits by file").click();
+  let holdUpload!: (route: Route) => void;
+  const upload = new Promise<Route>((resolve) => (holdUpload = resolve));
+  await page.route("**/exchange/segments", holdUpload);
+  await panel
+    .getByLabel("Import files")
+    .setInputFiles({ name: "a.txt", mimeType: "text/plain", buffer: Buffer.from("notes") });
+
+  await expect(await openPanel(page, "Conflicts")).toContainText("No conflicts");
+  await (await upload).continue();
+
+  await expect(page.getByTestId("notices")).toContainText("no exchange file");
 });

@@ -87,3 +87,16 @@ test("several dropped files keep their order, and a damaged one stops the rest",
   await page.keyboard.press("Escape");
   await expectRows(page, ["Manual", "1 Keel", "2 Bow", "3 Hull", "4 Engine", "5 Deck", "6 Mast"]);
 });
+
+test("a file that is dropped below the last row ends the manual", async ({
+  startPeers,
+  openEditor,
+}) => {
+  const [peer] = await startPeers(SMALL_MANUAL, 1);
+  const page = await openEditor(peer, "Ada");
+  await expectRows(page, INITIAL_ROWS);
+
+  await dropFiles(page, "3 Deck", 4, { "a.xml": formatChapter("Keel") });
+
+  await expectRows(page, [...INITIAL_ROWS, "4 Keel"]);
+});

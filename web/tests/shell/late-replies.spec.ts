@@ -9,7 +9,7 @@ import { expectOpenSection, getRow, indexNodes, openPanel, SMALL_MANUAL } from "
 /** Renames `node` to "Renamed", and waits until `page` has handled the edit's event. */
 async function renameNode(page: Page, peer: TestPeer, node: NodeId): Promise<void> {
   const panel = await openPanel(page, "Memory area");
-  await expect(panel).toContainText("Nothing has been deleted");
+  await expect(panel).toContainText("The memory area is empty");
   const deletion = { op: "delete", node: await peer.findNodeId("Coolers") } as const;
   await peer.submitEdit("Ben", { op: "relabel", node, label: "Renamed" }, deletion);
   await expect(panel).toContainText("Coolers");

@@ -149,3 +149,23 @@ test("text that a demotion refuses is shown, and the page becomes read-only", as
   await waitUntilSaved(page);
   expect((await peer.api.getNode(node)).text).toBe(TEXT);
 });
+
+test("keys that are refused one after another are in one notice", async ({
+  startPeers,
+  openEditor,
+}) => {
+  const [peer] = await startPeers(SMALL_MANUAL, 1);
+  const ada = await postAsAdministrator(peer, "/people", { name: "Ada", roles: ["author"] });
+  const page = await openEditor(peer, null, await peer.findNodeId(TEXT));
+  await enrolPerson(page, ada.code);
+  await expect(page.getByText("Read only")).toBeHidden();
+  await page.route("**/api/v1/sign-in", (route) => route.abort());
+  await postAsAdministrator(peer, `/people/${ada.person}/grants`, { roles: ["reader"] });
+
+  for (const text of ["14", "5 Nm"]) {
+    await appendText(page, text);
+    await waitUntilSaved(page);
+  }
+
+  await expect(page.getByText("Your text:")).toHaveText([/Your text: “145 Nm”/]);
+});

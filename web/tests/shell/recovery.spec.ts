@@ -17,7 +17,7 @@ test("the memory area is searched, opened and restored from", async ({
   const getId = await indexNodes(first);
   const [page, observer] = await Promise.all([openEditor(first, "Ada"), openEditor(second, "Ben")]);
   const panel = await openPanel(page, "Memory area");
-  await expect(panel).toContainText("Nothing has been deleted");
+  await expect(panel).toContainText("The memory area is empty");
   await second.submitEdit("Ben", { op: "delete", node: getId("Engine") });
   await second.submitEdit("Cy", { op: "delete", node: getId("Deck") });
   await expect(panel.getByRole("article")).toHaveText([

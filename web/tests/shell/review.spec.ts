@@ -88,8 +88,10 @@ test("a colleague's edits are reverted offline, and later work stays", async ({
     await expect(panel.getByRole("region", { name: "Preview" })).toContainText("section restored");
     await panel.getByRole("button", { name: "Revert 2 edits" }).click();
     await expect(page.getByTestId("notices")).toContainText(
-      "Reverted 2 edits. Later work was kept in 1 item.",
+      "Reverted 2 edits. Not reverted, because of later changes: 1 item.",
     );
+    await expect(panel.getByRole("region", { name: "Preview" })).toBeHidden();
+    await expect(panel.getByRole("region", { name: "Kept" })).toContainText("1 Lubrication");
   });
   expect(await listContent(second)).toEqual([
     "Lubrication",
@@ -177,7 +179,7 @@ test("conflicts with one cause are one card, after those over numbers", async ({
   const panel = await openPanel(page, "Conflicts");
   const cards = panel.getByRole("article");
   await expect(panel).toContainText("4 conflicts to review, with 2 causes.");
-  await expect(cards).toHaveText([/numbers differ/, /Deleted while others worked in it/]);
+  await expect(cards).toHaveText([/affects a number/, /Deleted while others worked in it/]);
   for (const [label, option] of [
     ["Person", "Cy (1)"],
     ["Kind", "Renamed twice (1)"],

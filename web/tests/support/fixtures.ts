@@ -1,6 +1,7 @@
 import { mkdtemp, rm, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
 import { test as base, expect, type BrowserContext, type Page } from "@playwright/test";
 import type { NewNode, NodeId } from "../../src/api/types";
 import { injectDelays } from "./delays";
@@ -41,13 +42,23 @@ function formatJsonLines(root: NewNode): string {
   return lines.join("\n");
 }
 
-/** Waits until `peers` hold the same edits. */
+/** As the timeout of `expect`. */
+const CONVERGENCE_TIMEOUT_MILLIS = 30_000;
+
+/**
+ * Waits until `peers` hold the same edits. It avoids `expect`, each call of which makes Playwright
+ * search all earlier steps of the test.
+ */
 export async function waitForConvergence(...peers: TestPeer[]): Promise<void> {
-  const countVersions = async () => {
+  const endMillis = performance.now() + CONVERGENCE_TIMEOUT_MILLIS;
+  for (let delayMillis = 5; ; delayMillis = Math.min(50, 2 * delayMillis)) {
     const statuses = await Promise.all(peers.map((peer) => peer.api.getStatus()));
-    return new Set(statuses.map((status) => status.version)).size;
-  };
-  await expect.poll(countVersions, { intervals: [5, 10, 20, 50] }).toBe(1);
+    const versions = statuses.map((status) => status.version);
+    if (new Set(versions).size === 1) return;
+    if (performance.now() > endMillis)
+      throw new Error(`The peers have the versions ${versions.join(", ")}, expected equal ones.`);
+    await sleep(delayMillis);
+  }
 }
 
 /** Waits until the editor shows that everything is saved. */

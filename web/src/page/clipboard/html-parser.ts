@@ -316,7 +316,10 @@ function parseTable(table: HTMLTableElement): CopiedNode {
   const columns = Array.from({ length }, (_, index) => {
     return { type: "colspec", attributes: { colname: getColumnName(index) } };
   });
-  const heading = rows.splice(0, table.tHead?.rows.length ?? 0);
+  const firstBodyIndex = Array.from(table.rows).findIndex((row) =>
+    Array.from(row.cells).some(({ localName }) => localName !== "th"),
+  );
+  const heading = rows.splice(0, table.tHead?.rows.length ?? Math.max(0, firstBodyIndex));
   const head = heading.length > 0 ? [{ type: "thead", children: heading }] : [];
   const label = parseLines(table.caption ? [table.caption] : [])
     .map(flattenScripts)

@@ -13,6 +13,9 @@ const STATUS_INTERVAL_MILLIS = 400;
 export class SaveReporter {
   /** The queues of closed tabs that wait for the peer's catch-up. */
   private waitingQueueCount = 0;
+  /** Keys that were typed before the page learned of a lost role are refused one after another. */
+  private roleRefusal:
+    { text: string; personalToken?: string; closeNotice: () => void } | undefined;
 
   constructor(
     private readonly host: PageHost,
@@ -72,19 +75,26 @@ export class SaveReporter {
 
   /** Refused text stays in a notice until the user closes it. */
   reportRefusal(intents: Intent[], error: ApiError): void {
-    const text = joinTypedText(intents);
+    const { personalToken } = intents[0]!;
+    const earlier =
+      error.isRoleRefusal && this.roleRefusal?.personalToken === personalToken
+        ? this.roleRefusal
+        : undefined;
+    const text = (earlier?.text ?? "") + joinTypedText(intents);
     const reason = describeRefusal(intents[0]!, error);
     if (!text) {
       const isPersistent = reason === LOST_UNDO_MESSAGE || error.code === "expired";
       this.host.showNotice({ message: reason, tone: "warning", key: "page", isPersistent });
       return;
     }
-    this.host.showNotice({
+    earlier?.closeNotice();
+    const closeNotice = this.host.showNotice({
       message: `${reason} Your text: “${text.length > 300 ? `${text.slice(0, 300)}…` : text}”`,
       tone: "error",
       isPersistent: true,
       action: { label: "Copy the text", run: () => navigator.clipboard.writeText(text) },
     });
+    this.roleRefusal = error.isRoleRefusal ? { text, personalToken, closeNotice } : undefined;
   }
 }
 

@@ -28,6 +28,7 @@ export interface Action {
   /** What the button shows, if not the name. */
   symbol?: string;
   key?: string;
+  isReadOnly?: boolean;
   run(context: ActionContext): unknown;
   isEnabled?(context: ActionContext): boolean;
   isPressed?(context: ActionContext): boolean;
@@ -107,6 +108,7 @@ export const ACTION_GROUPS: Action[][] = [
   [
     {
       name: "History",
+      isReadOnly: true,
       run: ({ editor, host }) => editor.caret && host.showHistory(getStoredId(editor.caret.node)),
     },
   ],

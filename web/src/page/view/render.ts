@@ -29,6 +29,9 @@ import {
 /** The height that stands for each child outside a window. */
 export const ESTIMATED_CHILD_HEIGHT = 36;
 
+/** A table with more columns than fit scrolls, since a narrower one would break part numbers. */
+const MIN_COLUMN_WIDTH = 110;
+
 const UNTITLED_SECTION = "Untitled section";
 
 /** The cells of a table that the peer does not lay out. */
@@ -214,7 +217,10 @@ export class PageRenderer {
         wrapStub,
       );
     const rows = embedSpannedStubs(renderRows(table));
-    const dom = { class: hasSpans ? undefined : "page-independent-rows" };
+    const dom = {
+      class: hasSpans ? undefined : "page-independent-rows",
+      style: `min-width: ${columnCount * MIN_COLUMN_WIDTH}px`,
+    };
     return [...leading, schema.nodes.table.create({ dom }, rows), ...trailing];
   }
 

@@ -10,6 +10,17 @@ export interface Banner {
   restore: () => void;
 }
 
+/** Without the right to edit, only the actions that change nothing remain. */
+function isPermitted(action: Action, { editor }: ActionContext): boolean {
+  return editor.view.editable || !!action.isReadOnly;
+}
+
+function isActionEnabled(action: Action, context: ActionContext): boolean {
+  return (
+    isPermitted(action, context) && (action.isEnabled?.(context) ?? context.editor.caret !== null)
+  );
+}
+
 /** Returns a value that changes whenever the toolbar's appearance does. */
 export function describeToolbar(context: ActionContext, banner: Banner | null): string {
   const { caret } = context.editor;
@@ -17,7 +28,7 @@ export function describeToolbar(context: ActionContext, banner: Banner | null): 
   const groups = [...ACTION_GROUPS, ...(isInTable ? Object.values(TABLE_ACTION_GROUPS) : [])];
   const states = groups
     .flat()
-    .map((action) => [action.isEnabled?.(context) ?? caret !== null, action.isPressed?.(context)]);
+    .map((action) => [isActionEnabled(action, context), action.isPressed?.(context)]);
   return JSON.stringify([states, banner]);
 }
 
@@ -34,7 +45,7 @@ export function Toolbar({ context, banner }: { context: ActionContext; banner: B
     if (event.key === "Escape") editor.view.focus();
   };
   const renderButton = (action: Action) => {
-    const isEnabled = action.isEnabled?.(context) ?? caret !== null;
+    const isEnabled = isActionEnabled(action, context);
     const key = action.key?.replace("Mod", "Ctrl").replaceAll("-", "+").replace(/.$/, toUpperCase);
     return (
       <button
@@ -48,7 +59,8 @@ export function Toolbar({ context, banner }: { context: ActionContext; banner: B
         onMouseDown={(event) => event.preventDefault()}
         onClick={() => {
           editor.view.focus();
-          if (action.isEnabled?.(context) ?? true) action.run(context);
+          if (isPermitted(action, context) && (action.isEnabled?.(context) ?? true))
+            action.run(context);
         }}
       >
         {action.symbol ?? action.name}

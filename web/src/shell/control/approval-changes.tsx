@@ -28,6 +28,7 @@ function ChangeRow({ change: { before, after, movedAfter, authors } }: { change:
   const details = [
     isInherited && "From an enclosing section",
     movedAfter !== undefined &&
+      !isGrid &&
       (movedAfter ? `Moved, now after “${movedAfter}”` : "Moved to the start"),
     hasOtherMarkup && before.text === after.text && "Formatting, position, picture or link changed",
     ...authors.map(formatAuthor),

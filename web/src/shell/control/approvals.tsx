@@ -94,7 +94,7 @@ function openRequestDialog(workspace: Workspace, section: NodeId): void {
   });
 }
 
-function DecisionView({ decision }: { decision: Decision }) {
+function DecisionView({ decision, isApproved }: { decision: Decision; isApproved: boolean }) {
   return (
     <div class="message">
       <div class="detail">
@@ -102,6 +102,9 @@ function DecisionView({ decision }: { decision: Decision }) {
         {decision.isSelfApproval && " (self-approval)"}
       </div>
       <p>{decision.reason}</p>
+      {isApproved && decision.verdict === "rejected" && (
+        <p class="detail">This rejects a version that the section no longer has.</p>
+      )}
       {!decision.isAuthorized && (
         <p class="query-error">
           The signer’s role or key was removed meanwhile, or the section is now outside their part
@@ -146,7 +149,7 @@ function SectionCard({ workspace, section }: { workspace: Workspace; section: No
       )}
       {review.status === "approved" && <p class="detail">{review.statusText}</p>}
       {review.decisions.map((decision) => (
-        <DecisionView decision={decision} />
+        <DecisionView decision={decision} isApproved={review.status === "approved"} />
       ))}
       {review.requests.length > 0 && <h3 class="list-heading">Approval requested</h3>}
       {review.requests.map((request) => (
@@ -219,7 +222,12 @@ function Queue({ workspace }: { workspace: Workspace }) {
           ))}
         </article>
       ))}
-      <Pager cursors={cursors} next={result.value?.next} onChange={setCursors} />
+      <Pager
+        cursors={cursors}
+        next={result.value?.next}
+        items={result.value?.items}
+        onChange={setCursors}
+      />
     </section>
   );
 }

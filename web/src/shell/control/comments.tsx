@@ -3,6 +3,8 @@ import { useState } from "preact/hooks";
 import { createRandomKey } from "../../api/client";
 import type { CommentThread, Listing, Message } from "../../api/control-types";
 import type { EditEvent, EditReply } from "../../api/types";
+import { formatMarkedText } from "../../page/model/marked-text";
+import { sliceMarks } from "../../page/sync/preview";
 import { RequestForm } from "../people/request-form";
 import { TextDiff } from "../review/change-list";
 import { useQuery } from "../state/use-query";
@@ -19,26 +21,27 @@ const SCOPES = {
 type Scope = keyof typeof SCOPES;
 
 /** Retried under one idempotency key until the peer answers, as the person who began it. */
-function postEdit(workspace: Workspace, path: string, fields: object): Promise<EditReply> {
+function postEdit(
+  workspace: Workspace,
+  path: string,
+  fields: { text?: string; [name: string]: unknown },
+): Promise<EditReply> {
   const options = {
     body: { ...fields, author: workspace.account.name.value },
     headers: { "idempotency-key": createRandomKey() },
     personalToken: workspace.api.personalToken,
   };
-  return workspace.trackSave(() => workspace.api.requestJson<EditReply>("POST", path, options));
+  return workspace.trackSave(
+    () => workspace.api.requestJson<EditReply>("POST", path, options),
+    fields.text,
+  );
 }
 
 export function TextArea(props: { label: string; name: string; isRequired?: boolean }) {
   return (
     <label>
       <span>{props.label}</span>
-      <textarea
-        class="text-field prose"
-        name={props.name}
-        rows={3}
-        maxLength={10000}
-        required={props.isRequired}
-      />
+      <textarea class="text-field prose" name={props.name} rows={3} required={props.isRequired} />
     </label>
   );
 }
@@ -69,6 +72,10 @@ function ReplacementField({ quote }: { quote: string }) {
 
 /** Comments on the selected text, else on the block with the caret, else on the open section. */
 async function openCommentDialog(workspace: Workspace): Promise<void> {
+  if (workspace.page?.hasMultipleBlocksSelected()) {
+    const message = "A comment is about one paragraph, step or cell. Select text in only one.";
+    return void workspace.feedback.showNotice({ message, tone: "warning", key: "comment" });
+  }
   const cursor = workspace.presence.cursor.value;
   await workspace.page?.waitUntilSaved();
   const node = await workspace.api.getNode(
@@ -76,6 +83,7 @@ async function openCommentDialog(workspace: Workspace): Promise<void> {
   );
   const from = cursor ? Math.min(cursor.anchor, cursor.head) : 0;
   const quote = cursor ? node.text.slice(from, Math.max(cursor.anchor, cursor.head)) : "";
+  const marks = sliceMarks(node.marks ?? [], from, from + quote.length);
   workspace.feedback.openDialog({
     kind: "form",
     title: "New comment",
@@ -86,14 +94,21 @@ async function openCommentDialog(workspace: Workspace): Promise<void> {
         onSubmit={async (getField) => {
           await postEdit(workspace, `/nodes/${node.id}/comments`, {
             text: getField("text"),
+            revision: node.revision,
             ...(quote && { quote, from }),
             ...(getField("isProposed") && { replacement: getField("replacement") }),
           });
           onDone();
         }}
       >
-        <blockquote class="comment-quote">{quote || node.label || node.text}</blockquote>
-        <TextArea label="Comment (@Name tells that person)" name="text" isRequired />
+        <blockquote class="comment-quote">
+          {formatMarkedText({ text: quote, marks }) || node.label || formatMarkedText(node)}
+        </blockquote>
+        <TextArea
+          label="Comment (with @Name, it is listed as concerning that person)"
+          name="text"
+          isRequired
+        />
         {quote && <ReplacementField quote={quote} />}
       </RequestForm>
     ),
@@ -159,10 +174,30 @@ function ReplyForm({ workspace, thread }: { workspace: Workspace; thread: Commen
   );
 }
 
+/** A replacement is plain text. The words that it repeats keep their marks, and so read as before. */
+function QuoteView({
+  thread: { quote, printedQuote = quote, replacement },
+}: {
+  thread: CommentThread;
+}) {
+  if (replacement === undefined) return <>{printedQuote}</>;
+  const [words, printedWords] = [quote.split(" "), printedQuote.split(" ")];
+  if (words.length !== printedWords.length) {
+    return (
+      <>
+        <div>{printedQuote}</div>
+        <TextDiff before={quote} after={replacement} />
+      </>
+    );
+  }
+  const after = replacement.split(" ").map((word) => printedWords[words.indexOf(word)] ?? word);
+  return <TextDiff before={printedQuote} after={after.join(" ")} />;
+}
+
 /** Without `isListed`, `thread` is as it was when its unsent reply was typed. */
 function ThreadCard(props: { workspace: Workspace; thread: CommentThread; isListed: boolean }) {
   const { workspace, thread, isListed } = props;
-  const { location, quote, from, to, replacement, resolution } = thread;
+  const { location, quote, from, to, resolution } = thread;
   const seen = thread.messages.map(({ id }) => id);
   const applyProposal = async () => {
     await workspace.page?.waitUntilSaved();
@@ -181,7 +216,7 @@ function ThreadCard(props: { workspace: Workspace; thread: CommentThread; isList
       </button>
       {quote && (
         <blockquote class="comment-quote change-list">
-          {replacement === undefined ? quote : <TextDiff before={quote} after={replacement} />}
+          <QuoteView thread={thread} />
         </blockquote>
       )}
       {(location.state === "deleted" || (quote && from === to)) && (
@@ -235,7 +270,7 @@ export function CommentList({ workspace }: { workspace: Workspace }) {
     status: showsResolved ? "all" : "open",
     limit: PAGE_SIZE,
     cursor: cursors.at(-1),
-    ...(scope === "section" && { node: section, subsections: false }),
+    ...(scope === "section" && { node: section }),
     ...(scope === "mine" && { mine: true, reader: workspace.account.name.value }),
   };
   const result = useQuery(
@@ -294,14 +329,19 @@ export function CommentList({ workspace }: { workspace: Workspace }) {
           isListed={listed.includes(thread)}
         />
       ))}
-      <Pager cursors={cursors} next={result.value?.next} onChange={setCursors} />
+      <Pager
+        cursors={cursors}
+        next={result.value?.next}
+        items={result.value?.items}
+        onChange={setCursors}
+      />
     </>
   );
 }
 
-/** Opens the panel, and counts the open threads of `section`. */
+/** Opens the panel, and counts the open threads of `section` and its subsections. */
 export function CommentButton({ workspace, section }: { workspace: Workspace; section: string }) {
-  const query = { node: section, subsections: false, limit: 1 };
+  const query = { node: section, limit: 1 };
   const { value } = useQuery(
     workspace,
     () => workspace.api.requestJson<Listing<CommentThread>>("GET", "/comments", { query }),

@@ -44,7 +44,9 @@ export class OutlineModel {
   private changedIds: Set<NodeId> | null = null;
 
   constructor(readonly workspace: Workspace) {
-    const shownIds = computed(() => new Set(this.window.value.rows.map(({ id }) => id)));
+    const shownIds = computed(
+      () => new Set(this.window.value.rows.flatMap(({ id, labelNode }) => [id, labelNode])),
+    );
     workspace.events.subscribe({
       onReset: () => this.loop.requestRefresh(),
       onEdit: ({ changes }) => {
@@ -227,7 +229,10 @@ export class OutlineModel {
     const window = await retryUntilAnswered(() =>
       this.workspace.api.requestJson<OutlineWindow>("POST", "/outline", { body }),
     ).finally(() => (this.changedIds = null));
-    if (window.isIndexing || window.rows.some(({ id }) => changedIds.has(id)))
+    if (
+      window.isIndexing ||
+      window.rows.some(({ id, labelNode = id }) => changedIds.has(id) || changedIds.has(labelNode))
+    )
       this.loop.requestRefresh();
     this.window.value = window;
     return window;

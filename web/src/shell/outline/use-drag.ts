@@ -1,6 +1,7 @@
 import { useRef, useState } from "preact/hooks";
 import type { ManualNode, NodeId, OutlineRow } from "../../api/types";
 import type { CommandBase } from "../state/command-base";
+import { formatTitle } from "../state/wording";
 import { isMovable, type DropPosition, type OutlineEditor } from "./editor";
 import { importFiles } from "./file-import";
 import type { OutlineModel } from "./model";
@@ -66,7 +67,12 @@ export function useDrag(editor: OutlineEditor) {
     const pointedRow = findEventRow(model, event);
     const canImport = model.workspace.account.canEdit.value;
     const source = hasFiles(event) ? canImport && FILE_SOURCE : drag.current?.source;
-    if (!pointedRow || !source) return null;
+    if (!source) return null;
+    if (!pointedRow) {
+      // A file that is dropped below the last row goes to the end of the manual.
+      const root = model.window.value.rows.find(({ parent }) => parent === null);
+      return root && hasFiles(event) ? { row: root, position: "inside" as const } : null;
+    }
     const { top, height } = (event.target as Element)
       .closest("[role=treeitem]")!
       .getBoundingClientRect();
@@ -139,6 +145,12 @@ export function useDrag(editor: OutlineEditor) {
       model.runCommand(() => editor.dropNode(source, base, seen, found.row, found.position));
     },
     onDragEnd() {
+      // The browser sends no drop event to a row that refuses it.
+      const [source, target] = [drag.current?.source, lastTarget.current];
+      if (source && target && !target.isValid && target.row.id !== source.id) {
+        const message = `Nothing was moved: “${formatTitle(target.row)}” is inside “${formatTitle(source)}”, or cannot have it beside it.`;
+        model.workspace.feedback.showNotice({ message, key: "outline-refusal" });
+      }
       drag.current = undefined;
       clearDestination();
     },

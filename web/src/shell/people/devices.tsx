@@ -85,7 +85,7 @@ export function ComputerList({ workspace }: { workspace: Workspace }) {
         })}
       </ul>
       {result.value && <SiteList status={result.value} />}
-      <ExchangeFiles api={workspace.api} devices={others} />
+      <ExchangeFiles workspace={workspace} devices={others} />
     </section>
   );
 }

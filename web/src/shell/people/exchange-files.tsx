@@ -1,9 +1,10 @@
 /** Writes and imports the files that carry edits to a computer without a network. */
-import { useState } from "preact/hooks";
+import { useEffect, useRef, useState } from "preact/hooks";
 import type { ApiClient, RequestOptions } from "../../api/client";
 import type { Device } from "../../api/types";
 import { saveFile } from "../widgets/save-file";
 import { describeError, formatCount, formatTime } from "../state/wording";
+import type { Workspace } from "../state/workspace";
 
 /** A multiple of the peer's segment size, within its limit for a request body. */
 const SLICE_BYTES = 8 << 20;
@@ -93,16 +94,27 @@ async function importFiles(api: ApiClient, files: File[]): Promise<Message[]> {
   return messages;
 }
 
-export function ExchangeFiles({ api, devices }: { api: ApiClient; devices: Device[] }) {
+export function ExchangeFiles({ workspace, devices }: { workspace: Workspace; devices: Device[] }) {
+  const { api, feedback } = workspace;
   const [device, setDevice] = useState("");
   const [hasParts, setHasParts] = useState(false);
   /** Null while a job runs. */
   const [messages, setMessages] = useState<Message[] | null>([]);
   const [isOpen, setOpen] = useState(false);
+  const isShown = useRef(false);
+  useEffect(() => {
+    isShown.current = isOpen;
+    return () => void (isShown.current = false);
+  }, [isOpen]);
+  const showMessages = (outcome: Message[]) => {
+    setMessages(outcome);
+    for (const { text, isError } of isShown.current ? [] : outcome)
+      feedback.showNotice({ message: text, tone: isError ? "error" : "info", isPersistent: true });
+  };
   const showOutcome = (outcome: Promise<Message[]>) => {
     setMessages(null);
-    outcome.then(setMessages, (error: unknown) =>
-      setMessages([{ text: describeError(error), isError: true }]),
+    outcome.then(showMessages, (error: unknown) =>
+      showMessages([{ text: describeError(error), isError: true }]),
     );
   };
   return (

@@ -1,4 +1,6 @@
 import type { FindingGroup } from "../../api/control-types";
+import type { ConflictKind } from "../../api/types";
+import { CONFLICT_NAMES } from "../../page/view/decorations";
 import { formatCount, formatTitle } from "../state/wording";
 import type { Workspace } from "../state/workspace";
 import { NodeLink } from "../widgets/parts";
@@ -25,7 +27,9 @@ export function Findings({ workspace, groups }: { workspace: Workspace; groups: 
                 <NodeLink workspace={workspace} node={node}>
                   {formatTitle(section)}
                 </NodeLink>
-                <div class="detail">{text}</div>
+                <div class="detail">
+                  {(group.kind === "open_conflict" && CONFLICT_NAMES[text as ConflictKind]) || text}
+                </div>
               </li>
             ))}
             {group.count > group.items.length && (

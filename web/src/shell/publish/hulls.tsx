@@ -66,18 +66,23 @@ function findDefaultMarking(path: Marking[]): Marking | undefined {
 function MarkingFields(props: {
   path: Marking[];
   hulls: string[];
-  onSave: (node: NodeId, hulls: string[]) => void;
+  /** `previous` are the hulls that the dialog showed before the user changed any. */
+  onSave: (node: NodeId, hulls: string[], previous: string[]) => void;
 }) {
   const [chosenNode, setChosenNode] = useState<NodeId>();
-  const [chosenHulls, setChosenHulls] = useState<string[]>();
+  const [choice, setChoice] = useState<{ hulls: string[]; previous: string[] }>();
   const marking = props.path.find(({ id }) => id === chosenNode) ?? findDefaultMarking(props.path);
   if (!marking) return <p>Open a section, or put the caret in a step, to mark it.</p>;
-  const checked = (chosenHulls ?? marking.hulls).filter((hull) => props.hulls.includes(hull));
+  const previous = choice?.previous ?? marking.hulls;
+  const checked = (choice?.hulls ?? marking.hulls).filter((hull) => props.hulls.includes(hull));
   const removedHulls = marking.hulls.filter((hull) => !props.hulls.includes(hull));
   const toggleHull = (hull: string) =>
-    setChosenHulls(
-      checked.includes(hull) ? checked.filter((other) => other !== hull) : [...checked, hull],
-    );
+    setChoice({
+      hulls: checked.includes(hull)
+        ? checked.filter((other) => other !== hull)
+        : [...checked, hull],
+      previous,
+    });
   return (
     <>
       <label class="form-field">
@@ -87,7 +92,7 @@ function MarkingFields(props: {
           value={marking.id}
           onChange={({ currentTarget }) => {
             setChosenNode(currentTarget.value);
-            setChosenHulls(undefined);
+            setChoice(undefined);
           }}
         >
           {props.path.map((node) => (
@@ -122,7 +127,7 @@ function MarkingFields(props: {
       <button
         class="button primary"
         type="button"
-        onClick={() => props.onSave(marking.id, checked)}
+        onClick={() => props.onSave(marking.id, checked, previous)}
       >
         Mark
       </button>
@@ -177,6 +182,7 @@ function HullForm(props: { workspace: Workspace; section: NodeId; onDone: () => 
   const { workspace, section, onDone } = props;
   const [error, setError] = useState<string>();
   const [hasMultipleBlocks] = useState(() => workspace.page?.hasMultipleBlocksSelected());
+  const [base] = useState(() => workspace.bases.beginCommand());
   const hulls = useHulls(workspace, PRESENT_STATE);
   const markings = useQuery(workspace, async () => {
     await workspace.page?.waitUntilSaved();
@@ -205,8 +211,9 @@ function HullForm(props: { workspace: Workspace; section: NodeId; onDone: () => 
     }
   };
 
-  async function markNode(node: NodeId, names: string[]) {
-    if (await saveChange(`/nodes/${node}/hulls`, { hulls: names })) onDone();
+  async function markNode(node: NodeId, names: string[], previous: string[]) {
+    const fields = { hulls: names, previous, baseVersion: await base.formatVersion() };
+    if (await saveChange(`/nodes/${node}/hulls`, fields)) onDone();
   }
 
   const canEdit = workspace.account.canEdit.value;
@@ -224,7 +231,7 @@ function HullForm(props: { workspace: Workspace; section: NodeId; onDone: () => 
           <MarkingFields
             path={markings.value}
             hulls={hulls}
-            onSave={(node, names) => void markNode(node, names)}
+            onSave={(node, names, previous) => void markNode(node, names, previous)}
           />
         )}
         {!canEdit && hulls?.length === 0 && <p>This manual lists no hulls.</p>}

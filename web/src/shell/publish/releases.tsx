@@ -50,6 +50,7 @@ function ReleaseForm({ workspace }: { workspace: Workspace }) {
   const [passphrase, setPassphrase] = useState("");
   const [findings, setFindings] = useState<FindingGroup[]>();
   const isSigned = workspace.account.hasRole("publisher");
+  const mayIssue = isSigned || !workspace.account.state.value?.isRequired;
 
   async function runCheck() {
     setFindings(undefined);
@@ -122,9 +123,10 @@ function ReleaseForm({ workspace }: { workspace: Workspace }) {
             />
           </label>
         )}
-        <button class="button primary" disabled={isBusy}>
+        <button class="button primary" disabled={isBusy || !mayIssue}>
           {isBusy ? "Issuing…" : "Issue release"}
         </button>
+        {!mayIssue && <p class="detail">Only a signed-in publisher can issue a release.</p>}
         {error && <QueryStatus result={{ error }} />}
       </form>
       <div class="card-actions">

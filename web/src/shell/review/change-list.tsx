@@ -6,7 +6,7 @@ import { formatVersions } from "../../page/model/marked-text";
 import { PICTURE_TAG } from "../../page/pictures/element";
 import { diffWords } from "../../common/word-diff";
 import { formatPath } from "../widgets/search";
-import { describeType, formatAuthor, formatTitle } from "../state/wording";
+import { describeType, formatAuthor, formatCell, formatTitle } from "../state/wording";
 import type { Workspace } from "../state/workspace";
 
 const CONTEXT_LENGTH = 40;
@@ -123,9 +123,13 @@ export function ChangeList<Item extends Change>(props: ChangeListProps<Item>) {
               ) : hasDiff ? (
                 <ChangedText change={change} />
               ) : (
-                location && formatTitle(location)
+                (change.content ?? (location && formatTitle(location)))
               )}
             </div>
+            {location?.cell && <div class="detail">{formatCell(location.cell)}</div>}
+            {hasDiff && location?.state === "deleted" && (
+              <div class="detail">In the memory area</div>
+            )}
             <div class="detail">{renderDetail(change)}</div>
           </li>
         );

@@ -8,7 +8,14 @@ import { sliceMarks } from "../../page/sync/preview";
 import { PICTURE_TAG } from "../../page/pictures/element";
 import { formatPath, HighlightedText } from "../widgets/search";
 import { useQuery } from "../state/use-query";
-import { describeType, formatAuthor, formatCount, formatTime, formatTitle } from "../state/wording";
+import {
+  describeType,
+  formatAuthor,
+  formatCell,
+  formatCount,
+  formatTime,
+  formatTitle,
+} from "../state/wording";
 import type { CommandBase } from "../state/command-base";
 import type { Workspace } from "../state/workspace";
 import { CombinationForm, ComparedText } from "./combination";
@@ -18,7 +25,7 @@ import { ActionButton, NodeLink, NodeLinks, QueryStatus } from "../widgets/parts
 const CONTEXT_LENGTH = 60;
 const UNKNOWN_TEXT = "[…]";
 
-const PRIORITY_LABELS = { number: "numbers differ", warning: "in a warning", normal: "" };
+const PRIORITY_LABELS = { number: "affects a number", warning: "in a warning", normal: "" };
 
 /** Settles all conflicts of the group in one edit. */
 function resolveConflict(
@@ -98,11 +105,6 @@ async function loadDetails(workspace: Workspace, conflict: Conflict) {
   };
 }
 
-function formatCell(cell: NonNullable<NodeLocation["cell"]>): string {
-  const formatLine = (index: number, title: string) => `${index + 1}${title && ` “${title}”`}`;
-  return `Row ${formatLine(cell.rowIndex, cell.rowTitle)}, column ${formatLine(cell.columnIndex, cell.columnTitle)}`;
-}
-
 function Subject(props: { conflict: Conflict; location: NodeLocation; content?: NodeContent }) {
   const {
     content,
@@ -154,7 +156,9 @@ export function ConflictCard({
   const { locations, content, incompleteSides } = result.value;
   const { members, priority } = conflict;
   const deletion =
-    members.length > 1 ? result.value.sides.find(({ action }) => action === "delete") : undefined;
+    members.length > 1 && conflict.kind !== "concurrent_choice"
+      ? result.value.sides.find(({ action }) => action === "delete")
+      : undefined;
   const origins = deletion ? [deletion] : result.value.sides;
   const location = locations.get(deletion?.target ?? conflict.node);
   const { headline, outcome, sides, resolutions } =

@@ -118,7 +118,7 @@ export function ConflictList({ workspace }: { workspace: Workspace }) {
       {[...chosen, ...items].map((group) => (
         <ConflictCard key={group.id} workspace={workspace} conflict={group} />
       ))}
-      <Pager cursors={cursors} next={next} onChange={setCursors} />
+      <Pager cursors={cursors} next={next} items={items} onChange={setCursors} />
     </>
   );
 }

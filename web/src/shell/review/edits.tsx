@@ -1,6 +1,6 @@
 import { useState } from "preact/hooks";
 import type { EditPage, EditSelection, ListedEdit, RevertPreview } from "../../api/review-types";
-import type { NodeSummary } from "../../api/types";
+import type { NodeId, NodeSummary } from "../../api/types";
 import type { CommandBase } from "../state/command-base";
 import { useQuery } from "../state/use-query";
 import { formatAuthor, formatCount, formatOrigin, formatTime } from "../state/wording";
@@ -15,6 +15,18 @@ import {
   QueryStatus,
 } from "../widgets/parts";
 import { ScopeField, TextField, useDebounced } from "./fields";
+
+function SkippedNodes({ workspace, nodes }: { workspace: Workspace; nodes: NodeId[] }) {
+  return (
+    <section class="card" aria-label="Kept">
+      <h3 class="list-heading">Not reverted: {formatCount(nodes.length, "item")}</h3>
+      <p class="detail">
+        They were changed later, and may still have what the edits wrote. Correct them by hand.
+      </p>
+      <NodeLinks workspace={workspace} nodes={nodes} limit={50} />
+    </section>
+  );
+}
 
 function RevertView(props: {
   workspace: Workspace;
@@ -34,23 +46,37 @@ function RevertView(props: {
     false,
   );
   const { preview, base } = result.value ?? {};
+  /** The nodes that the saved revert has skipped. */
+  const [skipped, setSkipped] = useState<NodeId[]>();
   /** Names the previewed edits, as the filter may select further ones by now. */
   const revertEdits = async (base: CommandBase, { edits }: RevertPreview) => {
-    await workspace.submitBulkEdit(
+    const nodes = await workspace.submitBulkEdit(
       base,
       "/reverts",
       { edits, node: selection.node },
       `Reverted ${formatCount(edits.length, "edit")}.`,
     );
     workspace.feedback.closeActionError();
-    onClose();
+    if (nodes.length > 0) setSkipped(nodes);
+    else onClose();
   };
+  const backButton = (
+    <button class="button" onClick={onClose}>
+      Back
+    </button>
+  );
+  if (skipped) {
+    return (
+      <>
+        <div class="summary-row">{backButton}</div>
+        <SkippedNodes workspace={workspace} nodes={skipped} />
+      </>
+    );
+  }
   return (
     <>
       <div class="summary-row">
-        <button class="button" onClick={onClose}>
-          Back
-        </button>
+        {backButton}
         {base && !!preview?.nodeCount && (
           <ActionButton workspace={workspace} isPrimary action={() => revertEdits(base, preview)}>
             Revert {formatCount(preview.edits.length, "edit")}
@@ -68,14 +94,7 @@ function RevertView(props: {
       {preview?.complete === false && (
         <MissingEdits>Those that match your filter will not be reverted.</MissingEdits>
       )}
-      {!!preview?.skipped.length && (
-        <section class="card" aria-label="Kept">
-          <h3 class="list-heading">
-            Later work is kept in {formatCount(preview.skipped.length, "item")}
-          </h3>
-          <NodeLinks workspace={workspace} nodes={preview.skipped} limit={50} />
-        </section>
-      )}
+      {!!preview?.skipped.length && <SkippedNodes workspace={workspace} nodes={preview.skipped} />}
       {!!preview?.changes.length && <PreviewCard workspace={workspace} preview={preview} />}
     </>
   );
@@ -95,15 +114,18 @@ function EditCard(props: { workspace: Workspace; item: ListedEdit; onRevert: () 
         </button>
       </div>
       <ChangeList workspace={workspace} changes={item.changes} />
-      {item.nodeCount > shownCount && (
+      {item.changes.length === 0 && <p class="detail">It changed nothing that the manual shows.</p>}
+      {shownCount > 0 && item.nodeCount > shownCount && (
         <p class="detail">One edit of {formatCount(item.nodeCount, "item")}</p>
       )}
     </article>
   );
 }
 
-const formatInstant = (localTime: string) =>
-  localTime ? new Date(localTime).toISOString() : undefined;
+const MINUTE_MILLIS = 60_000;
+
+const formatInstant = (localTime: string, offsetMillis = 0) =>
+  localTime ? new Date(Date.parse(localTime) + offsetMillis).toISOString() : undefined;
 
 /** Everyone's edits, the latest first. Any of them can be reverted after a preview. */
 export function EditList({ workspace }: { workspace: Workspace }) {
@@ -113,7 +135,8 @@ export function EditList({ workspace }: { workspace: Workspace }) {
   const filter = useDebounced({
     by: fields.by.trim() || undefined,
     since: formatInstant(fields.since),
-    until: formatInstant(fields.until),
+    // The field names a whole minute, and the peer's bound is exclusive.
+    until: formatInstant(fields.until, MINUTE_MILLIS),
     node: scope?.id,
   });
   const [position, setPosition] = useState({ filter, cursors: [] as string[] });

@@ -48,7 +48,9 @@ export function explainConflict(
       split: `split off ${quoteTitle(target)}`,
       regroup: `changed the level of ${quoteTitle(target)}`,
       edit: "edited it",
-      keep: "kept it as it was",
+      keep: sides.some((side) => side.action === "restore")
+        ? "left it deleted"
+        : "kept it as it was",
       restore: target === node ? "restored it" : `restored ${quoteTitle(target)}`,
       join: `joined ${quoteTitle(target)} to the text before it`,
       insert: `put ${quoteTitle(target)} before the joined text`,

@@ -118,7 +118,7 @@ export function MemoryArea({ workspace }: { workspace: Workspace }) {
       {result.value?.items.length === 0 && (
         <EmptyState
           icon="archive"
-          title={query.q ? "No deleted content matches" : "Nothing has been deleted"}
+          title={query.q ? "No deleted content matches" : "The memory area is empty"}
         >
           Whatever anyone deletes is kept here, whole, and can be restored at any time.
         </EmptyState>
@@ -131,7 +131,12 @@ export function MemoryArea({ workspace }: { workspace: Workspace }) {
           shownTitle={result.value!.titles[index]!}
         />
       ))}
-      <Pager cursors={cursors} next={result.value?.next} onChange={setCursors} />
+      <Pager
+        cursors={cursors}
+        next={result.value?.next}
+        items={result.value?.items}
+        onChange={setCursors}
+      />
     </>
   );
 }

@@ -68,7 +68,7 @@ function describeOverlap(page: UnreadPage, isFirstPage: boolean): string {
   const listsAll = isFirstPage && (!page.next || page.affectedSectionCount <= page.items.length);
   const sectionCount = listsAll ? listedCount : page.affectedSectionCount;
   return sectionCount === 0
-    ? "Others edited the same content, but it is as you left it"
+    ? "Others edited the same content, but the manual shows it as you left it. Their edits of content that you deleted are under Conflicts"
     : `Others changed or deleted the same content in ${formatCount(sectionCount, "section")}, listed first`;
 }
 

@@ -51,7 +51,13 @@ export class Navigation {
     events.subscribe({
       onReset: () => this.loop.requestRefresh(),
       onEdit: ({ changes }) => {
-        if (changes.some((change) => isStructural(change) || change.op === "relabel")) {
+        const labelNode = this.section.value?.labelNode;
+        if (
+          changes.some(
+            (change) =>
+              isStructural(change) || change.op === "relabel" || change.node === labelNode,
+          )
+        ) {
           this.loop.requestRefresh();
         }
       },

@@ -1,6 +1,7 @@
 import { signal } from "@preact/signals";
 import { createStateQuery, type ManualState } from "../../api/release-types";
 import type { NodeId } from "../../api/types";
+import { parseLink } from "./navigation";
 
 /** A node in one state of the manual, with change bars against `baseline`. */
 export interface StateView {
@@ -29,11 +30,21 @@ export class ViewerRoute {
   /** Null while the editor is shown. */
   readonly view = signal(parseView());
 
+  /** Returns the view that shows a link to `node` which is followed in `previous`; null for the editor. */
+  findLinkedView?: (previous: StateView, node: NodeId) => StateView | null;
+
   constructor() {
-    addEventListener("hashchange", () => (this.view.value = parseView()));
+    addEventListener("hashchange", () => {
+      const [previous, view] = [this.view.value, parseView()];
+      const node = parseLink(location.hash) ?? "root";
+      const linked = previous && !view && this.findLinkedView?.(previous, node);
+      if (linked) this.openView(linked, true);
+      else this.view.value = view;
+    });
   }
 
-  openView(view: StateView | null): void {
+  /** With `replacesEntry`, Back does not return to the present URL. */
+  openView(view: StateView | null, replacesEntry = false): void {
     const node = new URLSearchParams(location.hash.slice(1)).get("node");
     const query = view && {
       ...createStateQuery(view.state, view.baseline),
@@ -44,7 +55,7 @@ export class ViewerRoute {
     for (const [name, value] of Object.entries({ node, ...query })) {
       if (value) values.set(name, value);
     }
-    history.pushState(null, "", `#${values}`);
+    history[replacesEntry ? "replaceState" : "pushState"](null, "", `#${values}`);
     this.view.value = view;
   }
 }

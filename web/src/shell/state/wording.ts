@@ -1,6 +1,6 @@
 import { signal } from "@preact/signals";
 import { ApiError } from "../../api/client";
-import type { EditOrigin } from "../../api/types";
+import type { EditOrigin, NodeLocation } from "../../api/types";
 import { formatWords } from "../../page/model/vocabulary";
 
 const TYPE_NAMES = new Map([
@@ -56,6 +56,8 @@ const TYPE_NAMES = new Map([
 const ERROR_MESSAGES = new Map([
   ["stale_base", "Nothing was changed: someone has just edited the same item. Check it again."],
   ["stale_preview", "Nothing was replaced: the occurrences have changed. Check the new preview."],
+  ["sign_in_required", "Nothing was changed: sign in first."],
+  ["unknown_node", "That item has not reached this computer."],
   ["cycle", "A section cannot be moved into itself."],
   ["not_live", "Someone has deleted this section. Restore it first."],
   ["unknown_conflict", "This conflict has changed or was resolved meanwhile."],
@@ -85,6 +87,11 @@ export function describeError(error: unknown): string {
 export function formatTitle(node: { type: string; title: string; number?: string }): string {
   const title = node.title || `Untitled ${describeType(node.type)}`;
   return node.number ? `${node.number} ${title}` : title;
+}
+
+export function formatCell(cell: NonNullable<NodeLocation["cell"]>): string {
+  const formatLine = (index: number, title: string) => `${index + 1}${title && ` “${title}”`}`;
+  return `Row ${formatLine(cell.rowIndex, cell.rowTitle)}, column ${formatLine(cell.columnIndex, cell.columnTitle)}`;
 }
 
 export function formatCount(count: number, singular: string, plural = `${singular}s`): string {

@@ -75,6 +75,7 @@ export class Workspace {
     error: this.pageSaveState.value.error ?? this.shellSaveState.value.error,
   }));
 
+  private readonly unsavedTexts = new Map<object, string>();
   private countedEditCount = 0;
   private readonly conflictLoop: RefreshLoop = new RefreshLoop(
     () => this.readConflictCount(),
@@ -115,6 +116,8 @@ export class Workspace {
     hasAccountState.subscribe(
       (value) => value && this.feedback.runAction(() => this.openLatestRelease()),
     );
+    this.viewer.findLinkedView = (previous, node) =>
+      this.isReader && previous.state.release ? { ...previous, node } : null;
     const needsName = computed(
       () => this.account.state.value?.isRequired === false && this.account.name.value === "",
     );
@@ -180,13 +183,13 @@ export class Workspace {
     this.page?.addUndoStep(edit);
   }
 
-  /** Saves a replacement or a revert, and offers its undo in a notice with `message`. */
+  /** Saves a replacement or a revert, and offers its undo in a notice with `message`. Returns the skipped nodes. */
   async submitBulkEdit(
     base: CommandBase,
     path: string,
     fields: object,
     message: string,
-  ): Promise<void> {
+  ): Promise<NodeId[]> {
     const version = this.readBaseVersion(base);
     const author = this.account.name.value;
     const headers = { "idempotency-key": createRandomKey() };
@@ -202,20 +205,37 @@ export class Workspace {
     });
     this.recordEdit(edit);
     const caveat =
-      skipped.length > 0 ? ` Later work was kept in ${formatCount(skipped.length, "item")}.` : "";
+      skipped.length > 0
+        ? ` Not reverted, because of later changes: ${formatCount(skipped.length, "item")}.`
+        : "";
     this.feedback.showNotice({
       key: "bulk-edit",
       message: message + caveat,
+      tone: caveat ? "warning" : undefined,
+      isPersistent: caveat !== "",
       action: {
         label: "Undo",
-        run: () =>
-          this.submitBulkEdit(this.bases.beginCommand(), `/edits/${edit}/revert`, {}, "Undone."),
+        run: async () => {
+          await this.submitBulkEdit(
+            this.bases.beginCommand(),
+            `/edits/${edit}/revert`,
+            {},
+            "Undone.",
+          );
+        },
       },
     });
+    return skipped;
   }
 
-  /** Shows `request`, which must be safe to repeat, as unsaved until it has succeeded. */
-  async trackSave<Reply>(request: () => Promise<Reply>): Promise<Reply> {
+  /** Returns what the user has typed, in the page or in a form, that the peer has not confirmed. */
+  getUnsavedText(): string {
+    return [this.page!.getUnsavedText(), ...this.unsavedTexts.values()].filter(Boolean).join("\n");
+  }
+
+  /** Shows `request`, which must be safe to repeat and saves `text`, as unsaved until it has succeeded. */
+  async trackSave<Reply>(request: () => Promise<Reply>, text = ""): Promise<Reply> {
+    this.unsavedTexts.set(request, text);
     const updateState = (difference: number, error?: string) => {
       const unsavedCount = this.shellSaveState.value.unsavedCount + difference;
       this.shellSaveState.value = { unsavedCount, error };
@@ -224,6 +244,7 @@ export class Workspace {
     try {
       return await retryUntilAnswered(request, (error) => updateState(0, describeError(error)));
     } finally {
+      this.unsavedTexts.delete(request);
       updateState(-1);
       this.savedEditCount.value++;
     }
@@ -303,13 +324,17 @@ export class Workspace {
 
   /** Whoever only reads starts on the latest signed release in force, or else on the draft. */
   private async openLatestRelease(): Promise<void> {
-    const { isRequired, person } = this.account.state.value!;
-    if (!isRequired || person?.roles.some((role) => role !== "reader")) return;
+    if (!this.isReader) return;
     const { items } = await this.api.requestJson<{ items: Release[] }>("GET", "/releases");
     const latest = items.findLast(({ signer, withdrawal }) => signer !== null && !withdrawal);
     if (!latest || this.viewer.view.value) return;
     const node = new URLSearchParams(location.hash.slice(1)).get("node") ?? "root";
-    this.viewer.openView({ state: { release: latest.id }, baseline: null, node });
+    this.viewer.openView({ state: { release: latest.id }, baseline: null, node }, true);
+  }
+
+  private get isReader(): boolean {
+    const { isRequired = false, person } = this.account.state.value ?? {};
+    return isRequired && !person?.roles.some((role) => role !== "reader");
   }
 
   private createPageHost(): PageHost {

@@ -10,6 +10,12 @@ const STATUSES = {
   unchecked: { label: "Not yet checked", shortLabel: "unchecked", tone: "" },
 };
 
+const INCOMPLETE_STATUS = {
+  label: "Subsection not approved",
+  shortLabel: "incomplete",
+  tone: "warning",
+};
+
 /** Returns the status of each of `sections`. In a manual without people it sends no request. */
 export function useApprovalStatuses(
   workspace: Workspace,
@@ -32,7 +38,9 @@ export function useApprovalStatuses(
 }
 
 export function ApprovalBadge({ item, isShort }: { item: ApprovalStatus; isShort?: boolean }) {
-  const { label, shortLabel, tone } = STATUSES[item.status];
+  const { label, shortLabel, tone } = item.hasDraftSubsection
+    ? INCOMPLETE_STATUS
+    : STATUSES[item.status];
   return (
     <span class={`badge ${tone}`} title={item.statusText}>
       {isShort ? shortLabel : label}

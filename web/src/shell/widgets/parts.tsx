@@ -1,6 +1,6 @@
 /** The pieces that the review panels share. */
 import type { ComponentChildren } from "preact";
-import { useState } from "preact/hooks";
+import { useEffect, useState } from "preact/hooks";
 import type { NodeId } from "../../api/types";
 import { useQuery, type QueryResult } from "../state/use-query";
 import { Icon, type IconName } from "./icon";
@@ -128,8 +128,13 @@ export function Pager(props: {
   cursors: string[];
   next: string | null | undefined;
   onChange: (cursors: string[]) => void;
+  /** Those of the shown page. If a last page loses them all, the previous one is shown. */
+  items?: readonly unknown[];
 }) {
-  const { cursors, next, onChange } = props;
+  const { cursors, next, onChange, items } = props;
+  useEffect(() => {
+    if (items?.length === 0 && !next && cursors.length > 0) onChange(cursors.slice(0, -1));
+  }, [items]);
   if (cursors.length === 0 && !next) return null;
   return (
     <div class="pager">

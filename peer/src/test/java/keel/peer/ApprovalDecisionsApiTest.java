@@ -24,6 +24,45 @@ class ApprovalDecisionsApiTest extends ApprovalFixture {
   }
 
   @Test
+  void unchangedChapterWithADraftSubsectionIsNotCalledChanged() throws Exception {
+    JsonNode hash = peer.sendGet("/nodes/" + chapter + "/approval").getJson().get("hash");
+    postAs(
+            peer,
+            approver,
+            "/nodes/" + chapter + "/decisions",
+            "{%s,'verdict':'approved','hash':%s}".formatted(SIGNED, hash))
+        .getJson();
+    assertThat(getReview(peer, chapter).get("statusText").asText())
+        .startsWith("SUBSECTION NOT APPROVED");
+
+    approveSection(chapter);
+    setTorque(95);
+    assertThat(getReview(peer, chapter).get("statusText").asText())
+        .startsWith("CHANGED SINCE APPROVAL, which was given by Ben");
+  }
+
+  @Test
+  void movedRowIsTheOnlyDifferenceOfItsTable() throws Exception {
+    String row =
+        "{'type':'row','children':[{'type':'entry','text':'M%1$d'},{'type':'entry','text':'%1$d0'}]}";
+    List<String> ids =
+        PeerFixture.listStrings(
+            applyEdit(
+                    "{'op':'insert','parent':'%s','node':{'type':'table','children':[%s,%s,%s]}}",
+                    section, row.formatted(8), row.formatted(10), row.formatted(12))
+                .get("created"));
+    approveSection(chapter);
+
+    applyEdit("{'op':'move','node':'%s','parent':'%s','after':null}", ids.get(7), ids.get(0));
+
+    JsonNode changes = getReview(peer, section).at("/unapproved/0/changes");
+    assertThat(changes.findValuesAsText("node"))
+        .containsOnly(ids.get(0), ids.get(7), ids.get(8), ids.get(9));
+    assertThat(changes.findValuesAsText("text"))
+        .anyMatch(text -> text.contains("Row 1: column 1 “M12”"));
+  }
+
+  @Test
   void rejectionOfAChapterAppliesToItsChangedSubsection() throws Exception {
     approveSection(chapter);
     setTorque(95);

@@ -39,7 +39,8 @@ class ApprovalsApiTest extends ApprovalFixture {
     assertThat(changes.findValuesAsText("text")).containsExactly("50 Nm", "55 Nm");
     assertThat(changes.at("/0/authors")).singleElement().asString().contains("Ada (verified on ");
     assertThat(peer.sendGet("/export?format=html&node=" + paragraph).body())
-        .containsPattern("@bottom-left \\{ content: \"CHANGED SINCE APPROVAL by Ben on ");
+        .containsPattern(
+            "@bottom-left \\{ content: \"CHANGED SINCE APPROVAL, which was given by Ben on ");
 
     approveSection(section);
     assertThat(getStatus(chapter)).isEqualTo("approved");

@@ -188,6 +188,38 @@ class CommentsApiTest extends PeopleFixture {
     assertThat(getAs(peer, other, "/comments?mine=true").get("items")).hasSize(1);
   }
 
+  @Test
+  void undoOfAnAppliedProposalReopensItsThreadUntilTheRedo() throws Exception {
+    JsonNode application = peer.sendPost("/comments/" + comment + "/application", "{}").getJson();
+    assertThat(listCommentedTexts(peer)).isEmpty();
+
+    JsonNode undo = peer.applyEdit("{'op':'undo','edit':%s}", application.get("edit"));
+    assertThat(listCommentedTexts(peer)).containsExactly("50 Nm");
+
+    peer.applyEdit("{'op':'undo','edit':%s}", undo.get("edit"));
+    assertThat(listCommentedTexts(peer)).isEmpty();
+  }
+
+  @Test
+  void quoteKeepsItsExponentAfterTheTextHasChanged() throws Exception {
+    String node = insertMarkedParagraph("Test at 105 Pa.", 10, 11);
+    postComment(peer, node, "'quote':'105 Pa'");
+    peer.applyEdit("{'op':'text','node':'%s','offset':8,'delete':6,'insert':'1 bar'}", node);
+
+    assertThat(peer.sendGet("/comments").getJson().findValuesAsText("printedQuote"))
+        .containsExactly("10^5 Pa");
+  }
+
+  @Test
+  void firstNameMentionsAPerson() throws Exception {
+    peer.sendPost("/comments/" + comment + "/replies", "{'text':'Ask @Dora.'}").getJson();
+
+    assertThat(peer.sendGet("/comments?mine=true&reader=Dora%20Berg").getJson().get("items"))
+        .hasSize(1);
+    assertThat(peer.sendGet("/comments?mine=true&reader=Dor%20Berg").getJson().get("items"))
+        .isEmpty();
+  }
+
   private String insertMarkedParagraph(String text, int from, int to) throws Exception {
     return peer.insertNode(
             "root",

@@ -239,6 +239,29 @@ class TypingBurstApiTest {
     assertThat(renewBurst("c").get("isGranted").asBoolean()).isTrue();
   }
 
+  @Test
+  void replacingBurstPublishesTheWordAndKeepsOnlyItsOwnTextsDeferred() throws Exception {
+    typeText("a", node, "12", false);
+    ben.applyEdit("{'op':'text','node':'%s','offset':0,'insert':'Wait. '}", node);
+    waitDuringBurst(() -> ann.getStatus().get("pendingEditCount").asInt() == 1);
+    ben.applyEdit("{'op':'text','node':'%s','offset':0,'insert':'Stop. '}", otherNode);
+    waitDuringBurst(() -> ann.getStatus().get("pendingEditCount").asInt() == 2);
+
+    String body = "{\"replaces\":\"a\",\"nodes\":[\"%s\"]}".formatted(otherNode);
+    JsonNode status =
+        ann.sendRequest(ann.createRequest("/bursts/b").PUT(BodyPublishers.ofString(body)))
+            .getJson();
+
+    assertThat(status.get("isGranted").asBoolean()).isTrue();
+    assertThat(ann.getStatus().get("pendingEditCount").asInt()).isEqualTo(1);
+    assertThat(getText(ann, otherNode)).isEqualTo("Open it.");
+    PeerFixture.waitUntil(
+        "the publication of the word",
+        () -> ben.sendGet("/conflicts").getJson().get("items").size() == 1);
+    endBurst("b");
+    ann.waitUntilIdentical(ben);
+  }
+
   /** The word outlasts the time for which a join waits. */
   private PeerFixture joinDuringBurst() throws Exception {
     String invitation = ann.getInvitation();

@@ -289,7 +289,9 @@ public final class ChangeFinder {
     Set<String> names = new TreeSet<>(oldValues.keySet());
     names.addAll(values.keySet());
     for (String name : names) {
-      if (!ColumnPins.isPin(name, oldValues.keySet(), values.keySet())) {
+      // Either state may be the earlier one.
+      if (!ColumnPins.isPin(name, oldValues.keySet(), values.keySet())
+          && !ColumnPins.isPin(name, values.keySet(), oldValues.keySet())) {
         addIfDifferent(
             id,
             Change.Kind.ATTRIBUTE,

@@ -15,6 +15,7 @@ import keel.core.Change;
 import keel.core.Conflict;
 import keel.core.DocumentView;
 import keel.core.Id;
+import keel.core.Mark;
 import keel.core.NodeState;
 import keel.core.NodeView;
 import keel.core.document.DocumentSnapshot;
@@ -26,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * it needs no history, neither state need precede the other, and a change that was undone is none.
  */
 public final class Comparison {
+  private static final String SIDE_SEPARATOR = " | ";
+
   /** The position before {@code child}, or at the end of {@code parent} if that is null. */
   record Gap(Id parent, @Nullable Id child) {}
 
@@ -258,18 +261,37 @@ public final class Comparison {
                 node.id(),
                 Change.Kind.RESOLVED,
                 conflict.attribute(),
-                String.join(" | ", values.subList(1, values.size())),
+                String.join(SIDE_SEPARATOR, values.subList(1, values.size())),
                 shown,
-                null));
+                null,
+                joinHiddenMarks(conflict),
+                conflict.sides().getFirst().marks()));
       }
     }
     return changes;
   }
 
+  /**
+   * Returns the marks of the hidden sides, in a text that joins them by {@link #SIDE_SEPARATOR}.
+   */
+  private static List<Mark> joinHiddenMarks(Conflict conflict) {
+    List<Mark> marks = new ArrayList<>();
+    int offset = 0;
+    for (Conflict.Side side : conflict.sides().subList(1, conflict.sides().size())) {
+      for (Mark mark : side.marks()) {
+        marks.add(mark.shift(offset));
+      }
+      offset += Objects.requireNonNullElse(side.value(), "").length() + SIDE_SEPARATOR.length();
+    }
+    return marks;
+  }
+
   /** A side that was chosen may contain the text that was shown. */
   private boolean hasOnlyShownText(NodeView node, Conflict conflict, List<String> values) {
     String former = before.getNode(node.id()).text();
-    return node.text().contains(former.substring(conflict.from(), conflict.to()))
+    boolean hasEqualSides = values.stream().distinct().count() < values.size();
+    return (!hasEqualSides || node.marks().equals(before.getNode(node.id()).marks()))
+        && node.text().contains(former.substring(conflict.from(), conflict.to()))
         && values.stream()
             .allMatch(value -> former.contains(value) || !node.text().contains(value));
   }

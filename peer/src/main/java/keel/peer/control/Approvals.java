@@ -140,6 +140,23 @@ public final class Approvals {
     return approvals;
   }
 
+  /**
+   * Returns whether {@code section} is unchanged, and only draft subsections keep it from approval.
+   */
+  public boolean hasOnlyDraftObstacles(Id section) {
+    boolean hasDraft = false;
+    for (Deque<Id> pending = new ArrayDeque<>(List.of(section)); !pending.isEmpty(); ) {
+      Id next = pending.pop();
+      Status status = getOwnStatus(next).status;
+      if (status != Status.APPROVED && (status != Status.DRAFT || next.equals(section))) {
+        return false;
+      }
+      hasDraft |= status == Status.DRAFT;
+      pending.addAll(subsections.getOrDefault(next, List.of()));
+    }
+    return hasDraft;
+  }
+
   public OwnStatus getOwnStatus(Id section) {
     return ownStatuses.computeIfAbsent(section, this::computeOwnStatus);
   }
@@ -156,7 +173,10 @@ public final class Approvals {
     }
     List<Decision> approvals = listSubtreeApprovals(section);
     if (approvals == null) {
-      return "CHANGED SINCE APPROVAL " + formatSignature(own.approval);
+      return (hasOnlyDraftObstacles(section)
+              ? "SUBSECTION NOT APPROVED, own text signed "
+              : "CHANGED SINCE APPROVAL, which was given ")
+          + formatSignature(own.approval);
     }
     List<String> signatures =
         approvals.stream()

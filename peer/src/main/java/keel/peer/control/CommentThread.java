@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param encodedRange see {@link AnchoredRanges}; empty for a comment on the whole node
  * @param quote the text of that range at the time of the comment
+ * @param printedQuote how {@code quote} read, with its exponents and generated words
  * @param addressees the author fields of those who had written the node
  * @param unresolvedIds the content ids of the node whose edits the commenting peer lacked
  * @param resolution the latest one, or null while a message is open that no resolver had seen
@@ -22,6 +23,7 @@ public record CommentThread(
     List<Message> messages,
     String encodedRange,
     String quote,
+    String printedQuote,
     List<String> addressees,
     List<ContentIds.Range> unresolvedIds,
     @Nullable Proposal proposal,
@@ -39,9 +41,14 @@ public record CommentThread(
     return holder.toString() + ID_SEPARATOR + firstMessage;
   }
 
-  /** Returns whether {@code isOwn} accepts a participant or addressee, or a message has "@name". */
+  /**
+   * Returns whether {@code isOwn} accepts a participant or addressee, or a message has "@" and the
+   * first or whole name.
+   */
   public boolean concernsPerson(String name, Predicate<String> isOwn, EditAuthors authors) {
-    Pattern mention = Pattern.compile("(?iu)@" + Pattern.quote(name) + "(?![\\p{L}\\p{N}])");
+    Pattern mention =
+        Pattern.compile(
+            "(?iu)@" + Pattern.quote(name.strip().split(" ", 2)[0]) + "(?![\\p{L}\\p{N}])");
     return addressees.stream().anyMatch(isOwn)
         || authors.listAuthors(unresolvedIds).stream().anyMatch(isOwn)
         || messages.stream()

@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
@@ -20,6 +21,8 @@ import keel.core.document.AnchoredRanges;
 import keel.core.view.Annotations;
 import keel.core.view.ContentIds;
 import keel.core.view.StateView;
+import keel.formats.presentation.Presenter;
+import keel.formats.xml.InlineContent;
 import keel.peer.access.Encodings;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +32,9 @@ public record Comments(StateView state) {
   private static final String COMMENT = "comment";
   private static final String REPLY = "reply";
   private static final String RESOLUTION = "resolution";
+
+  /** The last field of a resolution that applied the thread's proposal. */
+  private static final String APPLIED = "applied";
 
   /** Returns the threads of all fetched nodes, the oldest first. */
   public List<CommentThread> listThreads() {
@@ -87,8 +93,40 @@ public record Comments(StateView state) {
    * What a comment is about. An empty {@code text} stands for the whole node.
    *
    * @param isCurrent whether its writer saw the present text of {@code node}
+   * @param printedText how {@code text} reads
    */
-  public record Quote(Id node, String encodedRange, String text, boolean isCurrent) {}
+  public record Quote(
+      Id node, String encodedRange, String text, boolean isCurrent, String printedText) {
+    public Quote(Id node, String encodedRange, String text, boolean isCurrent) {
+      this(node, encodedRange, text, isCurrent, text);
+    }
+  }
+
+  /** Returns {@code quote} with its printed text, if this state still has its characters. */
+  public Quote presentQuote(Quote quote, Presenter presenter) {
+    AnchoredRanges.Range range = findUnchangedRange(quote.encodedRange, quote.text);
+    if (range == null) {
+      return quote;
+    }
+    NodeView node = state.getNode(range.node());
+    InlineContent content =
+        new InlineContent(node.text(), node.marks()).extractRange(range.from(), range.to());
+    return new Quote(
+        quote.node,
+        quote.encodedRange,
+        quote.text,
+        quote.isCurrent,
+        presenter.presentContent(node, content).formatPrinted());
+  }
+
+  private AnchoredRanges.@Nullable Range findUnchangedRange(String encodedRange, String quote) {
+    AnchoredRanges.Range range =
+        encodedRange.isEmpty() ? null : AnchoredRanges.findRange(state, encodedRange);
+    return range != null
+            && state.getNode(range.node()).text().substring(range.from(), range.to()).equals(quote)
+        ? range
+        : null;
+  }
 
   /**
    * A {@code replacement} in a text that has changed since its writer saw it is never applicable.
@@ -112,7 +150,8 @@ public record Comments(StateView state) {
                 replacement == null ? "" : replacement,
                 authors.listUnresolved(ids).stream()
                     .map(each -> each.last() + " " + each.length())
-                    .toList()));
+                    .toList(),
+                quote.printedText.equals(quote.text) ? "" : quote.printedText));
   }
 
   private static List<ContentIds.Range> parseIdRanges(String joined) {
@@ -134,13 +173,17 @@ public record Comments(StateView state) {
             + Fields.joinFields(thread.messages().getFirst().id(), thread.messages().size()));
   }
 
-  /** {@code seenIds} are the ids of the messages that the resolver saw. */
+  /**
+   * {@code seenIds} are the ids of the messages that the resolver saw. A resolution that {@code
+   * appliesProposal} does not count while the quoted characters are back, as after an undo.
+   */
   public static Operation planResolution(
-      CommentThread thread, String encodedAuthor, List<String> seenIds) {
+      CommentThread thread, String encodedAuthor, List<String> seenIds, boolean appliesProposal) {
     return new Operation.Annotate(
         thread.holder(),
         Message.encodeFields(RESOLUTION, encodedAuthor, "")
-            + Fields.joinFields(thread.messages().getFirst().id(), seenIds));
+            + Fields.joinFields(
+                thread.messages().getFirst().id(), seenIds, appliesProposal ? APPLIED : ""));
   }
 
   private List<CommentThread> readThreads(Id holder) {
@@ -148,7 +191,7 @@ public record Comments(StateView state) {
     Map<String, List<Message>> repliesByThread = new HashMap<>();
     Map<Id, Long> seenCountsByReply = new HashMap<>();
     Map<String, List<Message>> resolutionsByThread = new HashMap<>();
-    Set<String> resolvedIds = new HashSet<>();
+    Map<Message, List<String>> fieldsByResolution = new HashMap<>();
     for (Annotations.Annotation annotation : new Annotations(state).listAnnotations(holder)) {
       List<String> fields = Fields.splitFields(annotation.content());
       if (fields.size() <= Message.FIELD_COUNT) {
@@ -164,10 +207,11 @@ public record Comments(StateView state) {
             .computeIfAbsent(rest.getFirst(), _ -> new ArrayList<>())
             .add(Message.fromFields(annotation.id(), fields));
       } else if (fields.getFirst().equals(RESOLUTION) && rest.size() >= 2) {
+        Message resolution = Message.fromFields(annotation.id(), fields);
         resolutionsByThread
             .computeIfAbsent(rest.getFirst(), _ -> new ArrayList<>())
-            .add(Message.fromFields(annotation.id(), fields));
-        resolvedIds.addAll(Fields.splitFields(rest.get(1)));
+            .add(resolution);
+        fieldsByResolution.put(resolution, rest);
       }
     }
     List<CommentThread> threads = new ArrayList<>();
@@ -181,6 +225,19 @@ public record Comments(StateView state) {
                       each -> seenCountsByReply.getOrDefault(each.id(), 0L))
                   .thenComparing(Message.CHRONOLOGICAL_ORDER));
           messages.addFirst(comment);
+          List<Message> resolutions = new ArrayList<>();
+          Set<String> resolvedIds = new HashSet<>();
+          for (Message resolution : resolutionsByThread.getOrDefault(id, List.of())) {
+            List<String> fields = Objects.requireNonNull(fieldsByResolution.get(resolution));
+            boolean isUndone =
+                fields.getLast().equals(APPLIED)
+                    && !rest.get(4).equals(rest.get(1))
+                    && findUnchangedRange(rest.get(0), rest.get(1)) != null;
+            if (!isUndone) {
+              resolutions.add(resolution);
+              resolvedIds.addAll(Fields.splitFields(fields.get(1)));
+            }
+          }
           boolean isResolved =
               messages.stream().allMatch(each -> resolvedIds.contains(each.id().toString()));
           threads.add(
@@ -189,12 +246,13 @@ public record Comments(StateView state) {
                   messages,
                   rest.get(0),
                   rest.get(1),
+                  rest.size() > 6 && !rest.get(6).isEmpty() ? rest.get(6) : rest.get(1),
                   Fields.splitFields(rest.get(2)),
                   parseIdRanges(rest.size() > 5 ? rest.get(5) : ""),
                   rest.get(3).isEmpty()
                       ? null
                       : new CommentThread.Proposal(rest.get(4), rest.get(3)),
-                  resolutionsByThread.getOrDefault(id, List.of()).stream()
+                  resolutions.stream()
                       .filter(_ -> isResolved)
                       .max(Message.CHRONOLOGICAL_ORDER)
                       .orElse(null)));

@@ -138,6 +138,17 @@ public final class TypingBursts {
   }
 
   /**
+   * Ends the burst {@code previousId} and starts {@code id} in one step. The deferred edits of
+   * {@code ids} stay deferred, so the keys after a caret movement act on the text that was shown.
+   */
+  public Status replaceBurst(String previousId, String id, Set<Id> ids) {
+    removeBurst(previousId, End.DELETED);
+    Status status = requestNodes(id, ids, -1);
+    releaseEdits();
+    return status;
+  }
+
+  /**
    * Call it before an edit of the burst {@code id}, which is never refused, changes {@code ids}.
    */
   public void beginEdit(String id, Set<Id> ids, boolean isWordUnfinished) {

@@ -90,6 +90,9 @@ record ApprovalResource(ApiContext context, PresentationQueries queries) impleme
   static void writeStatus(JsonGenerator json, Approvals approvals, Id section) throws IOException {
     json.writeStringField("status", Json.getPublicName(approvals.getStatus(section)));
     json.writeStringField("statusText", approvals.formatStatus(section));
+    if (approvals.hasOnlyDraftObstacles(section)) {
+      json.writeBooleanField("hasDraftSubsection", true);
+    }
     Decision approval = approvals.getOwnStatus(section).approval();
     if (approval != null) {
       json.writeFieldName("approval");

@@ -123,6 +123,9 @@ record CommentListResource(ApiContext context, PresentationQueries queries) impl
     locator.writeLocation(json, comments.state().getNode(range.node()));
     json.writeEndObject();
     json.writeStringField("quote", thread.quote());
+    if (!thread.printedQuote().equals(thread.quote())) {
+      json.writeStringField("printedQuote", thread.printedQuote());
+    }
     json.writeNumberField("from", range.from());
     json.writeNumberField("to", range.to());
     if (thread.proposal() != null) {

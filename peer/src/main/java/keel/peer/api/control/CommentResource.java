@@ -19,6 +19,7 @@ import keel.peer.api.context.ApiContext;
 import keel.peer.api.context.RequestBody;
 import keel.peer.api.context.RequestIds;
 import keel.peer.api.edit.KeyedEdits;
+import keel.peer.api.presentation.PresentationQueries;
 import keel.peer.control.CommentThread;
 import keel.peer.control.Comments;
 import keel.peer.control.EditAuthors;
@@ -31,7 +32,7 @@ import keel.peer.people.Role;
 import keel.storage.EditReceipt;
 
 /** The requests that add to a thread. Each is saved as an edit. */
-record CommentResource(ApiContext context, KeyedEdits edits) {
+record CommentResource(ApiContext context, PresentationQueries queries, KeyedEdits edits) {
   void addComment(Exchange exchange) throws IOException {
     RequestBody request =
         new RequestBody(exchange, "text", "from#", "quote", "revision", "replacement", "author");
@@ -45,16 +46,14 @@ record CommentResource(ApiContext context, KeyedEdits edits) {
         context.requestWorker(),
         _ -> {
           String replacement = request.findValue("replacement");
+          Comments comments = new Comments(snapshot);
           Operation operation =
-              new Comments(snapshot)
-                  .planComment(
-                      author,
-                      text,
-                      quote,
-                      replacement == null
-                          ? null
-                          : Fields.checkText("replacement", replacement, true),
-                      authors);
+              comments.planComment(
+                  author,
+                  text,
+                  comments.presentQuote(quote, queries.createPresenter(snapshot)),
+                  replacement == null ? null : Fields.checkText("replacement", replacement, true),
+                  authors);
           exchange.runStepOn(
               exchange.getEventLoop(),
               _ ->
@@ -96,7 +95,7 @@ record CommentResource(ApiContext context, KeyedEdits edits) {
         exchange,
         Role.READER,
         request,
-        (thread, author) -> List.of(planResolution(thread, author, request)));
+        (thread, author) -> List.of(planResolution(thread, author, request, false)));
   }
 
   void applyProposal(Exchange exchange) throws IOException {
@@ -119,7 +118,7 @@ record CommentResource(ApiContext context, KeyedEdits edits) {
           }
           return List.of(
               ProposedSplices.preserveMarks(comments.state().getNode(splice.node()), splice),
-              planResolution(thread, author, request));
+              planResolution(thread, author, request, true));
         });
   }
 
@@ -142,7 +141,7 @@ record CommentResource(ApiContext context, KeyedEdits edits) {
   }
 
   private static Operation planResolution(
-      CommentThread thread, String author, RequestBody request) {
+      CommentThread thread, String author, RequestBody request, boolean appliesProposal) {
     List<String> seen = request.findList("seen");
     return Comments.planResolution(
         thread,
@@ -150,7 +149,8 @@ record CommentResource(ApiContext context, KeyedEdits edits) {
         thread.messages().stream()
             .map(message -> message.id().toString())
             .filter(id -> seen == null || seen.contains(id))
-            .toList());
+            .toList(),
+        appliesProposal);
   }
 
   /**

@@ -32,7 +32,7 @@ public final class ControlApi {
     UnaryOperator<Handler> withRetry = handler -> new MemoryAreaRetry(context.replica(), handler);
     router.addRoute(GET, "/comments", new CommentListResource(context, queries));
     KeyedEdits edits = new KeyedEdits(context.replica());
-    CommentResource comments = new CommentResource(context, edits);
+    CommentResource comments = new CommentResource(context, queries, edits);
     editRouter.addRoute(
         "/nodes/{id}/comments",
         Role.READER,

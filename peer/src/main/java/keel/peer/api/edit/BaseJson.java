@@ -8,11 +8,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.StringJoiner;
+import java.util.function.Function;
 import keel.core.Id;
 import keel.core.Operation;
 import keel.core.SeenText;
 import keel.core.Version;
 import keel.formats.json.JsonReader;
+import keel.peer.http.HttpException;
 
 /** The field {@code base} of an edit request: the state that its author saw. */
 public final class BaseJson {
@@ -39,7 +41,8 @@ public final class BaseJson {
     Map<String, SeenText> texts = new HashMap<>();
     for (String name = reader.nextField(); name != null; name = reader.nextField()) {
       switch (name) {
-        case "version" -> version = readVersion(reader, ownEdits);
+        case "version" ->
+            version = parseVersion(reader.readString(), ownEdits, reader::createError);
         case "texts" -> {
           reader.expectObject();
           for (String key = reader.nextField(); key != null; key = reader.nextField()) {
@@ -52,15 +55,25 @@ public final class BaseJson {
     return new Operation.Base(version, texts, ownEdits);
   }
 
+  /** Returns the base of a request whose field {@code baseVersion} has the value {@code text}. */
+  public static Operation.Base parseBase(String text) {
+    List<Id> ownEdits = new ArrayList<>();
+    List<Id> version =
+        parseVersion(
+            text, ownEdits, message -> HttpException.createBadRequest("baseVersion " + message));
+    return new Operation.Base(version, Map.of(), ownEdits);
+  }
+
   /** An id that starts with "+", or repeats a site, goes to {@code ownEdits}. */
-  private static List<Id> readVersion(JsonReader reader, List<Id> ownEdits) throws IOException {
+  private static <E extends Exception> List<Id> parseVersion(
+      String version, List<Id> ownEdits, Function<String, E> errorFactory) throws E {
     Set<Long> sites = new HashSet<>();
     List<Id> ids = new ArrayList<>();
-    for (String text : reader.readString().split(",", -1)) {
+    for (String text : version.split(",", -1)) {
       boolean isOwn = text.startsWith("+");
       Id id = Id.parse(isOwn ? text.substring(1) : text);
       if (id == null) {
-        throw reader.createError("has " + JsonReader.quoteValue(text) + ", expected an edit id");
+        throw errorFactory.apply("has " + JsonReader.quoteValue(text) + ", expected an edit id");
       }
       (isOwn || !sites.add(id.site()) ? ownEdits : ids).add(id);
     }

@@ -3,16 +3,18 @@ package keel.peer.api.editor;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import keel.core.Id;
 import keel.formats.json.JsonReader;
 import keel.peer.api.context.ApiContext;
 import keel.peer.api.edit.BurstEdits;
 import keel.peer.http.Exchange;
 import keel.peer.sync.TypingBursts;
+import org.jspecify.annotations.Nullable;
 
 /** {@code PUT /bursts/{id}} and {@code DELETE /bursts/{id}}: the {@link TypingBursts}. */
 final class BurstResource {
-  private record Renewal(List<Id> nodes, int idleMillis) {}
+  private record Renewal(List<Id> nodes, int idleMillis, @Nullable String previousId) {}
 
   private final ApiContext context;
   private final TypingBursts bursts;
@@ -24,11 +26,12 @@ final class BurstResource {
 
   void renewBurst(Exchange exchange) throws IOException {
     Renewal renewal = parseRenewal(exchange);
+    String id = BurstEdits.checkBurstId(exchange.getPathParameter());
+    Set<Id> ids = BurstEdits.listTextIds(context.replica().getDocument(), renewal.nodes);
     TypingBursts.Status status =
-        bursts.requestNodes(
-            BurstEdits.checkBurstId(exchange.getPathParameter()),
-            BurstEdits.listTextIds(context.replica().getDocument(), renewal.nodes),
-            renewal.idleMillis);
+        renewal.previousId == null
+            ? bursts.requestNodes(id, ids, renewal.idleMillis)
+            : bursts.replaceBurst(renewal.previousId, id, ids);
     exchange.sendJson(
         json -> {
           json.writeBooleanField("isGranted", status.isGranted());
@@ -50,9 +53,11 @@ final class BurstResource {
       reader.expectObject();
       List<Id> nodes = new ArrayList<>();
       int idleMillis = -1;
+      String previousId = null;
       for (String name = reader.nextField(); name != null; name = reader.nextField()) {
         switch (name) {
           case "idleMillis" -> idleMillis = Math.max(0, reader.readClampedInt());
+          case "replaces" -> previousId = BurstEdits.checkBurstId(reader.readString());
           case "nodes" -> {
             for (Id id : RequestFields.readIds(reader, BurstEdits.MAX_NODE_COUNT)) {
               if (id == null) {
@@ -61,11 +66,11 @@ final class BurstResource {
               nodes.add(id);
             }
           }
-          default -> throw reader.createUnknownFieldError("nodes, idleMillis");
+          default -> throw reader.createUnknownFieldError("nodes, idleMillis, replaces");
         }
       }
       reader.expectEnd();
-      return new Renewal(nodes, idleMillis);
+      return new Renewal(nodes, idleMillis, previousId);
     }
   }
 }

@@ -2,8 +2,10 @@ package keel.peer.api.editor;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Supplier;
 import keel.core.DocumentView;
 import keel.core.Id;
@@ -15,6 +17,7 @@ import keel.formats.presentation.Presenter;
 import keel.peer.api.context.ApiContext;
 import keel.peer.api.context.RequestBody;
 import keel.peer.api.context.RequestIds;
+import keel.peer.api.edit.BaseJson;
 import keel.peer.api.edit.KeyedEdits;
 import keel.peer.api.presentation.PresentationQueries;
 import keel.peer.http.Exchange;
@@ -56,15 +59,33 @@ final class HullResource {
 
   /** {@code POST /nodes/{id}/hulls}. */
   void markNode(Exchange exchange) throws IOException {
-    RequestBody body = new RequestBody(exchange, "hulls[]", "author");
+    RequestBody body = new RequestBody(exchange, "hulls[]", "previous[]", "baseVersion", "author");
     List<String> names = RequestBody.requireField("hulls", body.findList("hulls"));
+    submitEdit(exchange, body, () -> planMarking(parseNodeId(exchange), names, body));
+  }
+
+  /** A marking other than the {@code previous} one of {@code body} stays, as a conflict's side. */
+  private List<Operation> planMarking(Id id, List<String> names, RequestBody body) {
     ManualTree tree = new ManualTree(context.replica().getDocument());
-    submitEdit(
-        exchange,
-        body,
-        () ->
-            Hulls.readHulls(tree.getDocument())
-                .planMarking(tree, tree.getNode(parseNodeId(exchange)), names));
+    Hulls hulls = Hulls.readHulls(tree.getDocument());
+    NodeView node = tree.getNode(id);
+    List<Operation> operations = new ArrayList<>(hulls.planMarking(tree, node, names));
+    List<String> seen = body.findList("previous");
+    List<String> marked =
+        Objects.requireNonNullElse(hulls.findMarkedHulls(node.attributes()), List.of());
+    if (seen != null && !Set.copyOf(seen).equals(Set.copyOf(marked))) {
+      operations.replaceAll(
+          operation ->
+              operation instanceof Operation.SetAttribute set
+                  ? new Operation.SetAttribute(
+                      set.node(), set.name(), set.value(), String.join(";", seen))
+                  : operation);
+    }
+    String baseVersion = body.findValue("baseVersion");
+    if (baseVersion != null) {
+      operations.add(BaseJson.parseBase(baseVersion));
+    }
+    return operations;
   }
 
   private static void writeMarkings(JsonGenerator json, Presenter presenter, Id id)

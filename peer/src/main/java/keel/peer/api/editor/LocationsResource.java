@@ -28,7 +28,6 @@ final class LocationsResource implements Handler {
         exchange,
         (json, presenter) -> {
           Locator locator = new Locator(presenter);
-          CellJson cells = new CellJson(presenter);
           json.writeArrayFieldStart("items");
           for (Id id : ids) {
             NodeView node = locator.tree.findNode(id);
@@ -38,7 +37,7 @@ final class LocationsResource implements Handler {
               json.writeStartObject();
               locator.writeLocation(json, node);
               if (includesCells) {
-                cells.writeCell(json, node);
+                locator.cells.writeCell(json, node);
               }
               json.writeEndObject();
             }

@@ -20,6 +20,7 @@ public final class Locator {
   final ManualTree tree;
   final OutlineRows rows;
   final Presenter presenter;
+  final CellJson cells;
   private final Map<Id, Presenter.Summary> summaries = new HashMap<>();
   private final Map<Id, Boolean> disputesByNode = new HashMap<>();
 
@@ -27,6 +28,7 @@ public final class Locator {
     this.presenter = presenter;
     tree = presenter.tree;
     rows = new OutlineRows(presenter);
+    cells = new CellJson(presenter);
   }
 
   /** Writes the fields that identify {@code node} to a reader. */

@@ -1,15 +1,18 @@
 package keel.peer.api.review;
 
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import keel.core.Blob;
 import keel.core.Conflict;
 import keel.core.Edit;
 import keel.core.Id;
+import keel.core.Mark;
 import keel.core.history.SideHistory;
 import keel.core.text.Words;
 
@@ -26,9 +29,11 @@ record RankedConflict(
     boolean hasAllAuthors,
     String cause,
     Priority priority) {
+  private static final Pattern SCRIPT_TYPE = Pattern.compile("(?i)sup|sub|(super|sub)script");
+
   /** In descending order of urgency. */
   enum Priority {
-    /** The sides have different numbers. */
+    /** The sides differ in a number, or in the word after one. */
     NUMBER,
     /** The node is in a warning or a caution. */
     WARNING,
@@ -87,7 +92,12 @@ record RankedConflict(
 
   /** Each number is listed with the word after it, which is often its unit. */
   private static List<String> listNumbers(Conflict.Side side) {
-    List<String> words = Words.split(Objects.requireNonNullElse(side.value(), ""));
+    StringBuilder text = new StringBuilder(Objects.requireNonNullElse(side.value(), ""));
+    side.marks().stream()
+        .filter(mark -> SCRIPT_TYPE.matcher(mark.type()).matches())
+        .sorted(Comparator.comparingInt(Mark::from).reversed())
+        .forEach(mark -> text.insert(mark.from(), mark.type()));
+    List<String> words = Words.split(text.toString());
     return IntStream.range(0, words.size())
         .filter(index -> Words.hasDigit(words.get(index) + words.get(Math.max(0, index - 1))))
         .mapToObj(words::get)

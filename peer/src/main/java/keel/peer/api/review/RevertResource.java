@@ -12,8 +12,10 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import keel.core.Change;
 import keel.core.Edit;
 import keel.core.Id;
+import keel.core.NodeView;
 import keel.core.Operation;
 import keel.core.document.Document;
 import keel.core.document.DocumentSnapshot;
@@ -118,11 +120,31 @@ final class RevertResource {
     NodeJson.writeIds(json, "edits", revert.edits().stream().map(Edit::getId).toList());
     NodeJson.writeIds(json, "skipped", copy.listSkippedNodes(pending.getEdit().getId()));
     json.writeNumberField("nodeCount", nodes.size());
-    ChangeJson.writeChanges(
-        json,
-        new Locator(queries.createPresenter(result)),
-        result.listChangesSince(
-            history.snapshot(), nodes.subList(0, Math.min(nodes.size(), PREVIEWED_NODE_COUNT))));
+    List<Id> previewed = nodes.subList(0, Math.min(nodes.size(), PREVIEWED_NODE_COUNT));
+    List<Change> changes = new ArrayList<>(result.listChangesSince(history.snapshot(), previewed));
+    previewed.forEach(node -> changes.addAll(listDeletedChanges(history.snapshot(), result, node)));
+    ChangeJson.writeChanges(json, new Locator(queries.createPresenter(result)), changes);
+  }
+
+  /** A comparison of two states omits the label and text of a node that is deleted in both. */
+  private static List<Change> listDeletedChanges(
+      DocumentSnapshot before, DocumentSnapshot after, Id id) {
+    if (!before.getVersion().contains(id)) {
+      return List.of();
+    }
+    NodeView former = before.getNode(id);
+    NodeView node = after.getNode(id);
+    if (former.state().isVisible() || node.state().isVisible()) {
+      return List.of();
+    }
+    return Stream.of(
+            new Change(id, Change.Kind.RENAMED, null, former.label(), node.label(), null),
+            Change.createTextChange(id, former.text(), former.marks(), node.text(), node.marks()))
+        .filter(
+            change ->
+                !change.before().equals(change.after())
+                    || !change.beforeMarks().equals(change.afterMarks()))
+        .toList();
   }
 
   /** A skipped step may still write markers. The revert of a choice changes only a conflict. */

@@ -1,0 +1,80 @@
+/** No comment is lost, cut short, or bound to less than was selected. */
+import type { Page } from "@playwright/test";
+import { copyText, pasteAt } from "../page/open-import";
+import { test } from "../page/open-section";
+import { createParagraph, sendClipboardEvent } from "../page/support";
+import { expect, waitUntilSaved } from "../support/fixtures";
+import { createSection } from "../support/shell";
+
+async function openCommentDialog(page: Page): Promise<void> {
+  await page.getByRole("button", { name: "Comments" }).click();
+  await page.getByRole("button", { name: "Comment on the selection" }).click();
+}
+
+async function submitComment(page: Page, text: string): Promise<void> {
+  await page
+    .getByRole("dialog")
+    .getByLabel(/^Comment/)
+    .fill(text);
+  await page.getByRole("button", { name: "Add comment" }).click();
+}
+
+test("a comment on two paragraphs is refused", async ({ openSection }) => {
+  const section = await openSection(createParagraph("Drain."), createParagraph("Flush."));
+  await section.selectText("|Drain.", "Flush.|");
+
+  await openCommentDialog(section.page);
+
+  await expect(section.page.getByTestId("notices")).toContainText("Select text in only one");
+});
+
+test("a comment in a shown subsection is listed, and a long one is refused whole", async ({
+  openSection,
+}) => {
+  const section = await openSection(createSection("Seals", "Drain."));
+  const { page } = section;
+  await section.selectText("|Drain.", "Drain.|");
+  await openCommentDialog(page);
+
+  await submitComment(page, "x".repeat(10_001));
+  await expect(page.getByRole("dialog").getByRole("alert")).toContainText("10001");
+  await submitComment(page, "Why?");
+
+  await expect(page.getByRole("article", { name: "Comment: Why?" })).toBeVisible();
+});
+
+test("a comment that the peer has not saved can be copied", async ({ openSection }) => {
+  const { page } = await openSection(createParagraph("Drain."));
+  await openCommentDialog(page);
+  await page.route("**/nodes/*/comments", (route) => route.abort());
+  await submitComment(page, "See bulletin 12");
+  await page.keyboard.press("Escape");
+
+  await page.getByRole("button", { name: "Copy the unsaved text" }).click();
+
+  await expect
+    .poll(() => page.evaluate(() => navigator.clipboard.readText()))
+    .toBe("See bulletin 12");
+});
+
+test("a comment follows its text through a cut and a paste", async ({ openSection }) => {
+  const section = await openSection(createParagraph("Drain the tank."), createParagraph("Then: "));
+  const { page, peer } = section;
+  const [source, target] = [
+    await peer.findNodeId("Drain the tank."),
+    await peer.findNodeId("Then: "),
+  ];
+  await peer.api.requestJson("POST", `/nodes/${source}/comments`, {
+    body: { text: "Which?", quote: "tank" },
+  });
+
+  const data = await copyText(section, "|Drain the tank.", "Drain the tank.|");
+  await sendClipboardEvent(page, "cut", {});
+  await pasteAt(section, "Then: |", data);
+
+  await waitUntilSaved(page);
+  expect((await peer.api.getNode(target)).text).toBe("Then: Drain the tank.");
+  const threads = await peer.api.requestJson("GET", "/comments");
+  test.fail();
+  expect(threads).toMatchObject({ items: [{ location: { id: target } }] });
+});
