@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -38,12 +39,15 @@ import keel.formats.jsonl.ExportScope;
 import keel.formats.presentation.Hulls;
 import org.apache.pdfbox.Loader;
 import org.apache.pdfbox.pdmodel.PDDocument;
+import org.apache.pdfbox.pdmodel.PDResources;
+import org.apache.pdfbox.pdmodel.graphics.image.PDImage;
 import org.apache.pdfbox.pdmodel.interactive.documentnavigation.outline.PDOutlineItem;
 import org.apache.pdfbox.rendering.PDFRenderer;
 import org.apache.pdfbox.text.PDFTextStripper;
 import org.apache.pdfbox.text.TextPosition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Reads the exported sheets with PDFBox, which shares no layout code with the renderer. */
 class PdfExportTest {
@@ -365,6 +369,34 @@ class PdfExportTest {
     assertThat(sheets.document.getPage(0).getResources().getXObjectNames()).hasSize(5);
     assertThat(sheets.joinTexts().replace(" ", "")).contains("Valve≤5扭[U+D1A0]");
     assertThat(sheets.joinTexts().split("PICTURE NOT PRINTED", -1)).hasSize(3);
+  }
+
+  @Test
+  @ExpectedToFail("FOP embeds a JPEG file unchanged, and a PDF viewer ignores its EXIF data.")
+  void printsAJpegInItsExifOrientation() throws IOException {
+    ByteArrayOutputStream plain = new ByteArrayOutputStream();
+    ImageIO.write(new BufferedImage(200, 100, BufferedImage.TYPE_INT_RGB), "jpg", plain);
+    int headerLength = 20; // The start marker and the JFIF segment.
+    ByteArrayOutputStream rotated = new ByteArrayOutputStream();
+    rotated.write(plain.toByteArray(), 0, headerLength);
+    // An APP1 segment whose only tag is the orientation 6.
+    rotated.write(
+        HexFormat.of()
+            .parseHex("ffe100224578696600004d4d002a00000008000101120003000000010006000000000000"));
+    rotated.write(plain.toByteArray(), headerLength, plain.size() - headerLength);
+
+    PDResources resources =
+        exportSheets(
+                importBook(
+                    "<chapter><title>A</title>"
+                        + formatPicture(rotated.toByteArray())
+                        + "</chapter>"))
+            .document
+            .getPage(0)
+            .getResources();
+
+    PDImage image = (PDImage) resources.getXObject(resources.getXObjectNames().iterator().next());
+    assertThat(image.getHeight()).isGreaterThan(image.getWidth());
   }
 
   @Test

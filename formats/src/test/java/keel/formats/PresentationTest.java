@@ -136,10 +136,13 @@ class PresentationTest {
         <isolationProcedureEnd id='stop'><action>Stop it.</action></isolationProcedureEnd>
         </isolationMainProcedure>
         <limit><threshold thresholdUnitOfMeasure='th06'><thresholdValue>500</thresholdValue><tolerance toleranceLow='10' toleranceHigh='25'/></threshold></limit>
+        <limit><threshold thresholdUnitOfMeasure='th06'><thresholdValue>90</thresholdValue><tolerance toleranceType='plusorminus' toleranceValue='5'/></threshold></limit>
+        <limit><threshold><thresholdValue>30</thresholdValue><tolerance toleranceType='minus' toleranceLow='2'/></threshold></limit>
         """);
     assertLines("Does it leak?", "Yes: Go to Step 3", "No: Go to Step 2");
     assertThat(String.join(" ", listPrintedLines()))
-        .contains("2. Run it. 3. Stop it.", "500 −10 +25 days");
+        .contains(
+            "2. Run it. 3. Stop it.", "500 −10 +25 days", "90 ±5 days", "tolerance type: minus");
   }
 
   @Test

@@ -10,15 +10,24 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.zip.CRC32;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SourceArchiveTest {
   private static final int FLAGS_OFFSET = 6;
   private static final int CHECKSUM_OFFSET = 14;
+
+  private static final String MODULE =
+      "<dmodule><identAndStatusSection/><content>%s</content></dmodule>";
+  private static final String WARNING_REFERENCE =
+      "<warningsAndCautionsRef><warningRef id='w1' warningIdentNumber='w-001'/></warningsAndCautionsRef>";
+  private static final String REPOSITORY =
+      "<commonRepository><warningRepository><warningSpec><warningIdent warningIdentNumber='w-001'/><warningAndCautionPara>Hot oil.</warningAndCautionPara></warningSpec></warningRepository></commonRepository>";
 
   @TempDir Path directory;
 
@@ -35,6 +44,34 @@ class SourceArchiveTest {
 
     assertThatThrownBy(() -> Formats.importFile(writeFile(bytes)))
         .hasMessageContaining("book.xml does not match its checksum");
+  }
+
+  @Test
+  void moduleWithoutItsWarningRepositoryIsReported() throws IOException {
+    Path file =
+        Files.writeString(directory.resolve("DMC-A.xml"), MODULE.formatted(WARNING_REFERENCE));
+    assertThat(Formats.importFile(file).warnings())
+        .singleElement()
+        .asString()
+        .contains("warning w-001");
+
+    Files.writeString(file, MODULE.formatted(WARNING_REFERENCE + REPOSITORY));
+    assertThat(Formats.importFile(file).warnings()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("Only a publication module names the files that belong together.")
+  void moduleIsImportedWithTheRepositoryBesideIt() throws IOException {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    try (ZipOutputStream zip = new ZipOutputStream(output)) {
+      for (String content : List.of(WARNING_REFERENCE, REPOSITORY)) {
+        zip.putNextEntry(new ZipEntry(content.equals(REPOSITORY) ? "DMC-B.xml" : "DMC-A.xml"));
+        zip.write(MODULE.formatted(content).getBytes(ISO_8859_1));
+      }
+    }
+
+    assertThat(WordFixture.printManual(Formats.importFile(writeFile(output.toByteArray()))))
+        .contains("Hot oil.");
   }
 
   private Path writeFile(byte[] bytes) throws IOException {

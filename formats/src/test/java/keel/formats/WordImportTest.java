@@ -37,6 +37,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the Word import keeps of a document, and what it reports. */
 class WordImportTest {
@@ -331,6 +332,18 @@ class WordImportTest {
             word.importBody(table, formatStyled("Caption", "Table 1 Dry"), table).root().children())
         .extracting(NodeContent::type)
         .containsExactly("informaltable", "para", "informaltable");
+  }
+
+  @Test
+  @ExpectedToFail("A picture has no size of its own in the manual, and is printed by its pixels.")
+  void iconKeepsItsSize() throws IOException {
+    word.addFile("svg", "image", "a.bin", "<svg/>");
+    ImportedManual manual =
+        word.importBody(
+            formatParagraph(
+                "<w:r><w:drawing><a:extent cx='360000' cy='360000'/><a:blip r:embed='svg'/></w:drawing></w:r>"));
+
+    assertThat(manual.root().toString()).containsPattern("(?i)width");
   }
 
   @Test

@@ -105,13 +105,15 @@ public final class XmlImporter {
     NodeContent root = importer.readFile(entryFile, sources.countBytes(entryFile, input), null);
     root = importer.references.isEmpty() ? root : importer.addReferencedFiles(root);
     sources.reportMissingFiles(options.missingFileListener());
+    List<String> warnings = new ArrayList<>(sources.listSkippedFiles());
     if (importer.vocabulary == Vocabulary.S1000D) {
+      warnings.addAll(MissingWarnings.listMessages(file, root));
       root = ModuleDigest.addDigests(root);
     } else if (importer.vocabulary == Vocabulary.DITA) {
       ReusedCells.copySpans(root);
     }
     return new ImportedManual(
-        ImportScopes.bindScopes(root), List.of(), importer.pictures, sources.listSkippedFiles());
+        ImportScopes.bindScopes(root), List.of(), importer.pictures, warnings);
   }
 
   /** Reads the entry file if {@code reference} is null. */

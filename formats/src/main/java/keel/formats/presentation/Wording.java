@@ -45,6 +45,15 @@ final class Wording {
         .results()
         .allMatch(name -> unused.containsKey(name.group(1)))) {
       template = "";
+      // The attribute that selected the template is printed with the others.
+      element
+          .attributes()
+          .forEach(
+              (name, value) -> {
+                if (!Conditions.isDeletionFlag(name, value)) {
+                  unused.put(name, value);
+                }
+              });
     }
     int contentIndex = template.indexOf('|');
     String before = fillTemplate(template.substring(0, Math.max(0, contentIndex)), unused);
