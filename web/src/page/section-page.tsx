@@ -139,6 +139,9 @@ export class SectionPage implements Page {
   }
 
   async openSection(section: NodeId): Promise<void> {
+    const { deferredInput } = this.editor;
+    // Waiting input needs the caret, which the next section clears.
+    if (deferredInput.inputCount > 0) await deferredInput.waitUntilEmpty();
     if (section === (this.followedSection ?? this.session.requestedSection)) {
       if (section === this.session.model.section) return;
       return this.session.waitForRead();

@@ -1,6 +1,6 @@
 /** When a user's keys reach colleagues, and theirs the user. */
 import { setTimeout as sleep } from "node:timers/promises";
-import type { Page } from "@playwright/test";
+import type { Page, Route } from "@playwright/test";
 import { holdReplies } from "../support/delays";
 import { expect, waitUntilSaved } from "../support/fixtures";
 import { advanceClock, createParagraph, createTable, expectTexts, readTexts } from "./support";
@@ -364,4 +364,57 @@ test("a character waits behind the keys that leave a selection of two paragraphs
   release();
 
   expect(await ann.readSectionText()).toBe("Close it.\nDrain it. Now");
+});
+
+/** Makes every edit that the peer of `page` defers seem `waitingMillis` old. */
+async function setDeferralAge(page: Page, waitingMillis: number): Promise<void> {
+  const rewriteReply = async (route: Route) => {
+    const response = await route.fetch();
+    const age = `"waitingMillis":${waitingMillis}`;
+    await route.fulfill({
+      response,
+      body: (await response.text()).replace(/"waitingMillis":\d+/, age),
+    });
+  };
+  // A request that is pending when the test ends fails.
+  await page.route("**/bursts/*", (route) => rewriteReply(route).catch(() => {}));
+}
+
+test("a phrase continues in its own side after the merge between two words", async ({
+  openRemoteTypists,
+}) => {
+  const [ann, bo] = await openRemoteTypists("Set 40 Nm.");
+  await setDeferralAge(ann.page, 6000);
+  await ann.selectText("Set |40 Nm.", "Set 40| Nm.");
+  await ann.typeKeys("80");
+  const node = await bo.peer.findNodeId("Set 40 Nm.");
+  await bo.peer.submitEdit("Bo", { op: "text", node, offset: 4, delete: 2, insert: "120" });
+  await expect(ann.page.getByTestId("page-wait")).not.toBeEmpty();
+
+  await ann.typeKeys(" or 975");
+
+  await expect(ann.page.locator(".page-conflict-badge")).toBeVisible();
+  expect(await ann.listSides()).toEqual(["Set 80 or 975 Nm.", "Set 120 Nm."]);
+});
+
+test("a user who only deletes gets a colleague's edit between two words", async ({
+  openRemoteTypists,
+}) => {
+  const [ann, bo] = await openRemoteTypists("Stop. Go on and on");
+  await setDeferralAge(ann.page, 9000);
+  const node = await bo.peer.findNodeId("Stop. Go on and on");
+  await ann.selectText("Stop. Go on and on|");
+  await ann.page.keyboard.press("Backspace");
+  await waitUntilSaved(ann.page);
+  await bo.peer.submitEdit("Bo", { op: "text", node, offset: 0, insert: "Wait. " });
+  await expect(ann.page.getByTestId("page-wait")).not.toBeEmpty();
+
+  for (let count = 0; count < "n and o".length; count++) {
+    await ann.page.keyboard.press("Backspace");
+    await waitUntilSaved(ann.page);
+  }
+
+  const [text] = await readTexts(ann.page);
+  test.fail();
+  expect(text).toBe("Wait. Stop. Go o");
 });

@@ -187,6 +187,7 @@ export class PageClipboard {
     const data = event.clipboardData!;
     this.editor.flushInput();
     this.editor.deferredInput.runAll();
+    if (this.editor.deferredInput.isBlockedByTable) return this.refuseCopy(event);
     const picture = this.pictures.findSelectedPicture();
     if (picture) return this.copyPicture(event, picture);
     this.editor.runCommandOnShownText((draft) => {
@@ -204,6 +205,17 @@ export class PageClipboard {
       const origins = cut && ranges.map(({ node }) => ({ node }));
       this.writeData(data, dom, text, nodes, cut?.deleted ?? [], origins);
       if (cut) this.omitRemainingIds(draft.model);
+    });
+  }
+
+  /** The clipboard is writable only during `event`, before the waiting keys have moved the selection. */
+  private refuseCopy(event: ClipboardEvent): void {
+    event.preventDefault();
+    event.stopPropagation();
+    // A paste that follows must not insert an earlier copy.
+    event.clipboardData!.setData("text/plain", "");
+    this.editor.runCommandOnShownText((draft) => {
+      draft.refusal = "Nothing was cut or copied: your earlier keys wait for the table command.";
     });
   }
 

@@ -1,0 +1,64 @@
+/** Input that waits for a table command has the same result as at once, whatever the user does next. */
+import type { Page } from "@playwright/test";
+import { expect, waitUntilSaved } from "../support/fixtures";
+import { expectOpenSection, getRow, pressKeys } from "../support/shell";
+import { test, type OpenSection } from "./open-section";
+import { clickAction, createTable, sendClipboardEvent } from "./support";
+
+const TABLE_EDITS = "**/tables/*/edits";
+
+/** Adds a row below that of "40", and holds that command until the returned function is called. */
+async function holdRowInsertion(section: OpenSection): Promise<() => Promise<string[]>> {
+  const { page, peer } = section;
+  await section.selectText("4|0");
+  await page.route(TABLE_EDITS, (route) => route.abort());
+  await clickAction(page, "Insert row below");
+  return async () => {
+    await page.unroute(TABLE_EDITS);
+    await waitUntilSaved(page);
+    const entries = (await peer.exportNodes()).filter(({ type }) => type === "entry");
+    return entries.flatMap(({ text }) => text || []);
+  };
+}
+
+const focusSearch = (page: Page) => page.locator("#search-field").focus();
+
+for (const [keys, expected] of Object.entries({
+  "6 8 Backspace 5": "65",
+  "1 2 0 ArrowLeft 5 Home Delete End 0": "2500",
+  "1 2 0 Shift+ArrowLeft Shift+ArrowLeft 5": "15",
+  "a Space 6 8 Control+Backspace 5": "a 5",
+})) {
+  test(`${keys} gives ${expected} after the focus has left the text`, async ({ openSection }) => {
+    const section = await openSection(createTable(["40", "30"]));
+    const release = await holdRowInsertion(section);
+
+    await pressKeys(section.page, "Enter", ...keys.split(" "));
+    await focusSearch(section.page);
+
+    expect(await release()).toEqual(["40", "30", expected]);
+  });
+}
+
+test("another section opens after the waiting input has run", async ({ openSection }) => {
+  const section = await openSection(createTable(["40", "30"]));
+  const release = await holdRowInsertion(section);
+  await pressKeys(section.page, "Enter", "6", "5");
+
+  await getRow(section.page, "1.2 Valves").click();
+  await expectOpenSection(section.page, "1.2 Valves");
+
+  expect(await release()).toEqual(["40", "30", "65"]);
+  await expect(section.page.locator(".ProseMirror h1")).toHaveText("Valves");
+});
+
+test("a cut behind a waiting Tab is refused", async ({ openSection }) => {
+  const section = await openSection(createTable(["40", "30"]));
+  const release = await holdRowInsertion(section);
+  await pressKeys(section.page, "Shift+End", "Tab");
+
+  await sendClipboardEvent(section.page, "cut", {});
+
+  await expect(section.page.getByTestId("notices")).toContainText("Nothing was cut");
+  expect(await release()).toEqual(["40", "30"]);
+});
