@@ -1864,7 +1864,7 @@ components:
         id: { type: string, description: The id of its Device }
         name: { type: string }
         deviceId: { type: integer }
-        address: { type: string }
+        address: { type: string, description: "Empty, with `deviceId` 0, for a device that is known only from its exchange files" }
         connected: { type: boolean }
         lastSeenMillis: { type: integer }
         missingIdCount: { type: integer }

@@ -1,7 +1,8 @@
-# A device that is known only from its exchange files has no backlog in `keel status` (open)
+# A device that was known only from its exchange files had no backlog in `keel status`
 
 - **Found by:** an independent tester of the operator's tools (a model).
-- **Symptom:** Its row says "unknown" under *Changes behind*, however many files are imported. That is true but unhelpful; `keel holders` does answer for it.
-- **Cause:** A backlog is a field of a sighting, which needs an address, in the member table, its file, gossip and the API. Such a device has none.
-- **Not fixed,** and not attempted: it needs sightings without an address in all four.
-- **Test:** `ExchangeFileTest.answerGivesTheBacklogOfAWriterThatWasNeverLinked` is expected to fail.
+- **Symptom:** Its row said "unknown" under *Changes behind*, however many files were imported.
+- **Cause:** A backlog was a field of a sighting, which needs an address. Such a device has none.
+- **Fix:** The status computes it from the device's stored report (`FileBacklogs`), also on a stopped peer. Only a peer that has imported one of its files knows it.
+- **Rejected:** A sighting without an address would change the member table, its file and gossip. This was reasoned, not built.
+- **Test:** `ExchangeFileTest.answerGivesTheBacklogOfAWriterThatWasNeverLinked`.

@@ -28,6 +28,7 @@ import keel.peer.access.StoredAccess;
 import keel.peer.api.admin.StatusJson;
 import keel.peer.api.edit.ImportTarget;
 import keel.peer.blob.PendingPictures;
+import keel.peer.exchangefile.FileBacklogs;
 import keel.peer.link.Addresses;
 import keel.peer.link.DeviceId;
 import keel.peer.link.DeviceKey;
@@ -296,7 +297,12 @@ public final class Manuals {
       json.writeNumberField("missingBlobCount", missingHashes.size());
       json.writeNumberField("unsentEditCount", unsentEditCount + blobs.unsentHashes().size());
       json.writeNumberField("unsentBlobCount", blobs.unsentHashes().size());
-      StatusJson.writeMembers(json, Device.removeRevoked(members, devices), devices);
+      StatusJson.writeMembers(
+          json,
+          Device.removeRevoked(members, devices),
+          devices,
+          FileBacklogs.readBacklogs(
+              dataDirectory, devices, members, manual.document().getVersion()));
       json.writeEndObject();
     }
   }

@@ -27,7 +27,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ExchangeFileTest {
   private static final int SEGMENT_BYTES = 256 << 10;
@@ -337,9 +336,6 @@ class ExchangeFileTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/backlog-of-unlinked-device-is-unknown.md",
-      withExceptions = AssertionError.class)
   void answerGivesTheBacklogOfAWriterThatWasNeverLinked() throws Exception {
     laptop.close();
     office.close();
@@ -353,10 +349,21 @@ class ExchangeFileTest {
       }
       importParts(office, writeParts(restored, office, "")).getJson();
 
-      assertThat(
-              office.sendGet("/status?detail=true").getJson().get("members").findValuesAsText("id"))
-          .contains(getDeviceId(restored));
+      String restoredId = getDeviceId(restored);
+      assertThat(listBacklogs(office, restoredId)).containsExactly(0L);
+      insertParagraph(office, "Step");
+      assertThat(listBacklogs(office, restoredId).getFirst()).isPositive();
     }
+  }
+
+  private static List<Long> listBacklogs(PeerFixture observer, String deviceId) throws Exception {
+    List<Long> backlogs = new ArrayList<>();
+    for (JsonNode member : observer.sendGet("/status?detail=true").getJson().get("members")) {
+      if (member.path("id").asText().equals(deviceId)) {
+        backlogs.add(member.get("missingIdCount").asLong());
+      }
+    }
+    return backlogs;
   }
 
   @Test

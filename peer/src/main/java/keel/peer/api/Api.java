@@ -65,7 +65,7 @@ public final class Api {
     editRouter.addRoute(
         "/import/file", Role.AUTHOR, withRetry.apply(fileImports), fileImports::repeatReply);
     router.addRoute(GET, "/import", withRetry.apply(imports::checkTarget));
-    router.addRoute(GET, "/status", new StatusResource(context));
+    router.addRoute(GET, "/status", new StatusResource(context, dataDirectory));
     RecoveryResource recovery = new RecoveryResource(context, submissions);
     router.addRoute(GET, "/memory", withRetry.apply(recovery::listMemoryArea));
     router.addRoute(GET, "/nodes/{id}/history", withRetry.apply(recovery::listVersions));

@@ -39,6 +39,7 @@ public final class PartStore {
 
   public static final int MIN_PART_BYTES = Segment.SIZE;
 
+  private static final String DIRECTORY_NAME = "exchange";
   private static final String OUTGOING_PREFIX = "outgoing-";
   private static final String INCOMING_PREFIX = "incoming-";
   private static final Duration OUTGOING_RETENTION = Duration.ofHours(1);
@@ -56,7 +57,7 @@ public final class PartStore {
   }
 
   PartStore(Path dataDirectory, byte[] manualFingerprint, LongSupplier freeBytes) {
-    directory = dataDirectory.resolve("exchange");
+    directory = dataDirectory.resolve(DIRECTORY_NAME);
     fingerprint = manualFingerprint;
     this.freeBytes = freeBytes;
   }
@@ -230,14 +231,23 @@ public final class PartStore {
     if (stored == null
         || stored.millis() <= report.millis()
         || !report.version().isCoveredBy(stored.version())) {
-      writeFile(getReportPath(deviceKey), Encodings.appendChecksum(report.encode()));
+      writeFile(getReportPath(directory, deviceKey), Encodings.appendChecksum(report.encode()));
     }
   }
 
   /** Returns no bytes if there is no intact report. */
   public synchronized byte[] readReport(long deviceKey) {
+    return readIntactFile(getReportPath(directory, deviceKey));
+  }
+
+  /** As {@link #readReport(long)}. A report that is being written reads as none. */
+  static byte[] readReport(Path dataDirectory, long deviceKey) {
+    return readIntactFile(getReportPath(dataDirectory.resolve(DIRECTORY_NAME), deviceKey));
+  }
+
+  private static byte[] readIntactFile(Path path) {
     try {
-      return Encodings.removeChecksum(Files.readAllBytes(getReportPath(deviceKey)));
+      return Encodings.removeChecksum(Files.readAllBytes(path));
     } catch (IOException | MalformedDataException e) {
       return new byte[0];
     }
@@ -255,8 +265,8 @@ public final class PartStore {
     return directory.resolve(INCOMING_PREFIX + fileId);
   }
 
-  private Path getReportPath(long deviceKey) {
-    return directory.resolve("report-" + Long.toHexString(deviceKey));
+  private static Path getReportPath(Path parent, long deviceKey) {
+    return parent.resolve("report-" + Long.toHexString(deviceKey));
   }
 
   private synchronized void deleteExpiredFiles() throws IOException {

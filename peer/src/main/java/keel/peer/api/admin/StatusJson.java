@@ -96,9 +96,15 @@ public final class StatusJson {
     json.writeEndObject();
   }
 
-  /** Writes the fields {@code devices} and {@code members}. */
+  /**
+   * Writes the fields {@code devices} and {@code members}. Each of {@code fileBacklogs} is a member
+   * without an address.
+   */
   public static void writeMembers(
-      JsonGenerator json, List<ReplicationStatus.Member> members, List<Device> devices)
+      JsonGenerator json,
+      List<ReplicationStatus.Member> members,
+      List<Device> devices,
+      Map<Device, Long> fileBacklogs)
       throws IOException {
     DeviceResource.writeDevices(json, "devices", devices);
     Map<Long, Device> devicesByKey = new HashMap<>();
@@ -117,6 +123,18 @@ public final class StatusJson {
       json.writeNumberField("lastSeenMillis", member.lastSeenMillis());
       json.writeNumberField("missingIdCount", member.missingIdCount());
       json.writeBooleanField("needsUpgrade", member.needsUpgrade());
+      json.writeEndObject();
+    }
+    for (Map.Entry<Device, Long> backlog : fileBacklogs.entrySet()) {
+      json.writeStartObject();
+      json.writeStringField("id", backlog.getKey().id().toString());
+      json.writeStringField("name", backlog.getKey().name());
+      json.writeNumberField("deviceId", 0);
+      json.writeStringField("address", "");
+      json.writeBooleanField("connected", false);
+      json.writeNumberField("lastSeenMillis", backlog.getKey().lastSeen().toEpochMilli());
+      json.writeNumberField("missingIdCount", backlog.getValue());
+      json.writeBooleanField("needsUpgrade", false);
       json.writeEndObject();
     }
     json.writeEndArray();

@@ -2,12 +2,18 @@ package keel.peer.api.admin;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import keel.core.FixedVersion;
+import keel.core.Version;
+import keel.peer.access.Device;
 import keel.peer.api.context.ApiContext;
 import keel.peer.api.metrics.ProcessUsage;
+import keel.peer.exchangefile.FileBacklogs;
 import keel.peer.http.Exchange;
 import keel.peer.http.Handler;
 import keel.replication.ReplicationStatus;
@@ -25,12 +31,14 @@ public final class StatusResource implements Handler {
   private static final long MEASUREMENT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final ApiContext context;
+  private final Path dataDirectory;
   private final long startMillis = System.currentTimeMillis();
   private @Nullable StorageSizes sizes;
   private CompletableFuture<Void> measurement;
   private long measurementNanos;
 
-  public StatusResource(ApiContext context) {
+  public StatusResource(ApiContext context, Path dataDirectory) {
+    this.dataDirectory = dataDirectory;
     this.context = context;
     measurement = measureSizes();
   }
@@ -42,8 +50,11 @@ public final class StatusResource implements Handler {
     boolean isExact = !"false".equals(exchange.getQueryParameter("exact"));
     if (hasDetail) {
       exchange.sendJsonWhenDone(
-          measureSizes().thenCompose(_ -> context.blobs().updateReferences(isExact)),
-          _ -> json -> writeStatus(json, true, hasProcess));
+          measureSizes()
+              .thenCompose(_ -> context.blobs().updateReferences(isExact))
+              .thenCombineAsync(
+                  readFileBacklogs(), (_, backlogs) -> backlogs, exchange.getEventLoop()),
+          backlogs -> json -> writeStatus(json, backlogs, hasProcess));
       return;
     }
     if (measurement.isDone() && System.nanoTime() - measurementNanos > MEASUREMENT_INTERVAL_NANOS) {
@@ -53,14 +64,25 @@ public final class StatusResource implements Handler {
         context.blobs().updateReferences(isExact),
         _ ->
             json -> {
-              writeStatus(json, false, hasProcess);
+              writeStatus(json, null, hasProcess);
               if ("true".equals(exchange.getQueryParameter("backlog"))) {
                 json.writeNumberField("backlogIdCount", context.network().countBacklogIds());
               }
             });
   }
 
-  private void writeStatus(JsonGenerator json, boolean hasMembers, boolean hasProcess)
+  private CompletableFuture<Map<Device, Long>> readFileBacklogs() {
+    List<Device> devices = context.network().listDevices();
+    List<ReplicationStatus.Member> members = context.network().listMembers();
+    Version version = FixedVersion.copyOf(context.replica().getDocument().getVersion());
+    return CompletableFuture.supplyAsync(
+        () -> FileBacklogs.readBacklogs(dataDirectory, devices, members, version),
+        context.blobs().getWorker());
+  }
+
+  /** Omits the members if {@code fileBacklogs} is null. */
+  private void writeStatus(
+      JsonGenerator json, @Nullable Map<Device, Long> fileBacklogs, boolean hasProcess)
       throws IOException {
     Replica replica = context.replica();
     ReplicationStatus status = context.network().getStatus();
@@ -89,9 +111,9 @@ public final class StatusResource implements Handler {
     if (hasProcess) {
       ProcessUsage.writeUsage(json);
     }
-    if (hasMembers) {
+    if (fileBacklogs != null) {
       StatusJson.writeMembers(
-          json, context.network().listMembers(), context.network().listDevices());
+          json, context.network().listMembers(), context.network().listDevices(), fileBacklogs);
       StatusJson.writeSites(json, context.network().listSites());
     }
   }
