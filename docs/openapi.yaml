@@ -1417,7 +1417,7 @@ components:
       enum:
         [concurrent_move, rejected_move, concurrent_label, concurrent_attribute, concurrent_text,
          concurrent_split, concurrent_join, moved_while_deleted, edited_while_deleted, repeated_request, changed_order,
-         concurrent_choice, concurrent_condition]
+         concurrent_choice, concurrent_condition, concurrent_undo]
     Operation:
       description: Offsets count UTF-16 code units. A null `after` means first, and an absent one last.
       oneOf:
@@ -2137,7 +2137,7 @@ components:
       type: object
       required: [action, entry, value, target]
       properties:
-        action: { enum: [move, delete, split, edit, join, insert, crossing_move, regroup, keep, restore, order] }
+        action: { enum: [move, delete, split, edit, join, insert, crossing_move, regroup, keep, restore, order, undo, redo] }
         entry: { type: string }
         value: { type: [string, "null"] }
         marks: { type: array, items: { $ref: "#/components/schemas/Mark" }, description: Those of a text that the node does not show }

@@ -169,6 +169,7 @@ export type ConflictKind =
   | "changed_order"
   | "concurrent_choice"
   | "concurrent_condition"
+  | "concurrent_undo"
   | "moved_while_deleted"
   | "edited_while_deleted";
 
@@ -181,6 +182,8 @@ export interface ConflictSide {
     | "join"
     | "insert"
     | "crossing_move"
+    | "undo"
+    | "redo"
     | "regroup"
     | "keep"
     | "restore"

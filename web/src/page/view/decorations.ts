@@ -21,6 +21,7 @@ export const CONFLICT_NAMES: Record<ConflictKind, string> = {
   repeated_request: "Saved twice",
   concurrent_choice: "Resolved twice",
   concurrent_condition: "Check its hulls",
+  concurrent_undo: "Undone and redone",
   changed_order: "Order changed",
   concurrent_join: "Joined while rearranged",
   moved_while_deleted: "Moved while deleted",

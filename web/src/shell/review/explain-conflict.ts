@@ -55,6 +55,8 @@ export function explainConflict(
       join: `joined ${quoteTitle(target)} to the text before it`,
       insert: `put ${quoteTitle(target)} before the joined text`,
       order: `saw ${quoteTitle(target)}`,
+      undo: "undid a change of it",
+      redo: "redid a change of it",
     }[action],
   });
   const offerVersions = (
@@ -190,10 +192,23 @@ export function explainConflict(
           headline: "A row lacks the value of its merged cell",
           outcome:
             "Another change of the table has cut the cell short. Type the value there, or merge again.",
-          sides: [
-            { deed: `added the cell ${quoteTitle(sides[0]!.target)}` },
-            { deed: `added the row ${quoteTitle(sides[1]!.target)}` },
-          ],
+          sides: sides.map(({ target }, index) => ({
+            deed: `${index === 0 ? "had the cell" : "added the row"} ${quoteTitle(target)}`,
+          })),
+          resolutions: [{ label: "Keep as it is", operations: [] }],
+        };
+      }
+      if (sides[0]!.action === "edit" && sides[1]!.action === "keep") {
+        return {
+          headline: "A merged value may not apply to all its rows",
+          outcome:
+            "It was written while the cell had other rows or columns. Check each, and type the value again or unmerge the cell.",
+          sides: sides.map(({ target }, index) => ({
+            deed:
+              index === 0
+                ? `wrote ${quoteTitle(target)}`
+                : `did not see it in the row ${quoteTitle(target)}`,
+          })),
           resolutions: [{ label: "Keep as it is", operations: [] }],
         };
       }
@@ -350,6 +365,18 @@ export function explainConflict(
               : describeDeed(side),
         ),
         resolutions: [{ label: "Keep as it is", operations: [] }, ...restoration],
+      };
+    case "concurrent_undo":
+      return {
+        headline: "Undone and redone at the same time",
+        outcome: `Only the ${sides[0]!.action} has taken effect. Check the ${thing} and its history.`,
+        sides: sides.map(describeDeed),
+        resolutions: [
+          { label: "Keep as it is", operations: [] },
+          ...(locations.get(node)?.state === "deleted"
+            ? [{ label: "Restore it", operations: [{ op: "restore" as const, node }] }]
+            : []),
+        ],
       };
     case "repeated_request":
       return {

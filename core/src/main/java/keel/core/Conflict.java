@@ -44,7 +44,9 @@ public record Conflict(
     /** Reviewers have closed a conflict that is not about a value or position in different ways. */
     CONCURRENT_CHOICE,
     /** Content was inserted, moved or joined under a condition that changed concurrently. */
-    CONCURRENT_CONDITION;
+    CONCURRENT_CONDITION,
+    /** One author has undone an edit while another has redone it, and only one has taken effect. */
+    CONCURRENT_UNDO;
 
     /** Returns whether the conflict is over a label, attribute or text. */
     public boolean isOverValue() {
@@ -69,7 +71,11 @@ public record Conflict(
     /** Closed a conflict by restoring or separating the side's target. */
     RESTORE,
     /** Such sides come in pairs: their author saw the first target before the second. */
-    ORDER
+    ORDER,
+    /** Undid or reverted an edit of the node. */
+    UNDO,
+    /** Undid such an undo. */
+    REDO
   }
 
   /**

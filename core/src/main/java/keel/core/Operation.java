@@ -160,10 +160,15 @@ public sealed interface Operation {
    * As {@link Undo}, for any edits of any peer; {@link keel.core.revert.RevertPlanner} makes it.
    *
    * @param editSizes the number of {@code inverses} of each edit, in their order
+   * @param editIds for each of {@code editSizes}, its edit; null for the splices of several edits
    * @param isReverted whether one of those edits has spent an id
    */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  record Revert(byte[] inverses, List<Integer> editSizes, Predicate<Id> isReverted)
+  record Revert(
+      byte[] inverses,
+      List<Integer> editSizes,
+      List<@Nullable Id> editIds,
+      Predicate<Id> isReverted)
       implements Operation {
     public int inverseCount() {
       return editSizes.stream().mapToInt(Integer::intValue).sum();

@@ -184,6 +184,8 @@ abstract class EntryDecoder {
       case CROSSING_CONTEXT -> new Entry.CrossingContext(id, readKey(), readContext());
       case SEEN_ORDER -> readSeenOrder(id);
       case WITHDRAWAL -> readWithdrawal(id);
+      case SLOT -> readSlotRecord(id);
+      case REVERSAL -> readReversal(id);
       case SPLIT -> new Entry.SplitMarker(id, readId(), readId());
       case REPETITION -> new Entry.Repetition(id, readId(), readId());
       case RETRACTION -> new Entry.Retraction(id, readId());
@@ -283,6 +285,24 @@ abstract class EntryDecoder {
   private Entry readWithdrawal(long id) {
     EntryKind entryKind = EntryKind.fromOrdinal(readInt(EntryKind.TEXT_BOUNDARY.ordinal()));
     return new Entry.Withdrawal(id, entryKind, readId(), readSignedNumber(), readId(), readKey());
+  }
+
+  private Entry readSlotRecord(long id) {
+    Entry.SlotRecord.Status[] statuses = Entry.SlotRecord.Status.values();
+    return new Entry.SlotRecord(
+        id,
+        statuses[readInt(statuses.length - 1)],
+        readId(),
+        readInt(Integer.MAX_VALUE),
+        readLong(),
+        readContent(),
+        readIds(readCount()));
+  }
+
+  private Entry readReversal(long id) {
+    int maxDepth = Integer.MAX_VALUE - 2;
+    return new Entry.Reversal(
+        id, readId(), readContent(), readInt(maxDepth), readInt(maxDepth), readLong());
   }
 
   private Entry.ReleaseMarker readRelease(long id) {

@@ -229,6 +229,8 @@ abstract class EntryEncoder {
       }
       case SEEN_ORDER -> writeSeenOrder((Entry.SeenOrder) entry);
       case WITHDRAWAL -> writeWithdrawal((Entry.Withdrawal) entry);
+      case SLOT -> writeSlotRecord((Entry.SlotRecord) entry);
+      case REVERSAL -> writeReversal((Entry.Reversal) entry);
       case SPLIT -> {
         Entry.SplitMarker marker = (Entry.SplitMarker) entry;
         writeId(marker.placementId());
@@ -363,6 +365,26 @@ abstract class EntryEncoder {
     writeSignedNumber(withdrawal.timestamp());
     writeId(withdrawal.reference());
     writeKey(withdrawal.key());
+  }
+
+  private void writeSlotRecord(Entry.SlotRecord slots) {
+    writeNumber(slots.status().ordinal());
+    writeId(slots.entry());
+    writeNumber(slots.span());
+    writeLong(slots.contentHash());
+    writeContent(slots.columns());
+    writeNumber(slots.rows().length);
+    for (long row : slots.rows()) {
+      writeId(row);
+    }
+  }
+
+  private void writeReversal(Entry.Reversal reversal) {
+    writeId(reversal.edit());
+    writeContent(reversal.property());
+    writeNumber(reversal.depth());
+    writeNumber(reversal.baseDepth());
+    writeLong(reversal.resultHash());
   }
 
   private void writeDeleteMarker(Entry.DeleteMarker marker) {

@@ -302,6 +302,21 @@ final class NodeTranscoder {
         fields.copyId(otherIds, id);
         otherKeys.copyKey(id, 0, id);
       }
+      case SLOT -> {
+        fields.copyVarint(otherNumbers);
+        fields.copyId(otherIds, id);
+        fields.copyVarint(otherNumbers);
+        copyLong();
+        fields.copyString();
+        fields.copyIds(otherIds, fields.copyVarint(otherNumbers), id);
+      }
+      case REVERSAL -> {
+        fields.copyId(otherIds, id);
+        fields.copyString();
+        fields.copyVarint(otherNumbers);
+        fields.copyVarint(otherNumbers);
+        copyLong();
+      }
       case SPLIT, JOIN_MARKER, REPETITION -> fields.copyIds(otherIds, 2, id);
       case SKIP, UNDO, RETRACTION -> fields.copyId(otherIds, id);
       case KEEP ->

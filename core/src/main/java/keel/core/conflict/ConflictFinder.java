@@ -49,6 +49,9 @@ public final class ConflictFinder {
     if (node.hasKind(EntryKind.REPETITION)) {
       finder.addRepetitionConflicts();
     }
+    for (List<Conflict.Side> sides : Reversals.findConflictSides(nodes, node)) {
+      finder.addConflict(Conflict.Kind.CONCURRENT_UNDO, sides);
+    }
     if (node.isUndonePart()) {
       return finder.conflicts;
     }
@@ -91,6 +94,8 @@ public final class ConflictFinder {
       if (!tableSides.isEmpty()) {
         finder.addConflict(Conflict.Kind.CONCURRENT_SPLIT, tableSides);
       }
+      SlotConflicts.findSides(nodes, node, source -> hasLateEdit(nodes, source))
+          .forEach(sides -> finder.addConflict(Conflict.Kind.CONCURRENT_SPLIT, sides));
     }
     if (!finder.isJoined) {
       tree.addUnseenRegroupingConflict();
@@ -178,6 +183,8 @@ public final class ConflictFinder {
             && (!SeparatedInserts.listUnseenKeeps(node).isEmpty()
                 || SeparatedInserts.mayHaveUndoneMove(node)))
         || TableConflicts.mayHaveConflict(node)
+        || SlotConflicts.mayHaveConflict(node)
+        || Reversals.hasDisagreement(node)
         || UndoneMoves.findOverriddenDestination(node) != null
         || (node.state.isVisible() && node.hasDeleteMarker())) {
       return true;

@@ -23,9 +23,10 @@ final class StoredTable implements TableNodes {
   private final NodeSource nodes;
   private final Map<Id, List<Id>> selectedChildren = new HashMap<>(0);
 
-  StoredTable(NodeSource nodes, Node entry) {
+  /** {@code node} is an entry or its row. */
+  StoredTable(NodeSource nodes, Node node) {
     this.nodes = nodes;
-    row = nodes.getOwner(entry.placement);
+    row = node.type.equals("row") ? node : nodes.getOwner(node.placement);
     Node ancestor = row;
     for (Node parent = nodes.getParent(row);
         parent != null

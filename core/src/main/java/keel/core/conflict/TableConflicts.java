@@ -70,11 +70,16 @@ public final class TableConflicts {
             || RowCopies.hasAttribute(node, TableAttributes.CHANGED_SPAN::equals);
     Id row = isExamined ? UncoveredSlots.findRow(nodes, node) : null;
     Id entry = nodes.sites.unpack(node.id);
-    return row == null
-        ? FormatTwoResize.findSides(nodes, node)
-        : List.of(
-            new Conflict.Side(Conflict.Action.EDIT, entry, null, entry),
-            new Conflict.Side(Conflict.Action.MOVE, row, null, row));
+    if (row == null) {
+      return FormatTwoResize.findSides(nodes, node);
+    }
+    return Stream.concat(
+            Stream.of(
+                new Conflict.Side(Conflict.Action.EDIT, entry, null, entry),
+                new Conflict.Side(Conflict.Action.MOVE, row, null, row)),
+            SlotConflicts.listLostRows(nodes, node, nodes.getNode(nodes.sites.pack(row))).stream())
+        .distinct()
+        .toList();
   }
 
   private static List<Conflict.Side> findReferenceSides(NodeSource nodes, Node node) {

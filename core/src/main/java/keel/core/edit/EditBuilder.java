@@ -55,7 +55,6 @@ import keel.core.state.Node;
 import keel.core.state.NodeTable;
 import keel.core.state.PackedIds;
 import keel.core.state.VersionVector;
-import keel.core.table.SpanWitnesses;
 import keel.core.table.command.EntryPinner;
 import keel.core.table.command.RestoredSpans;
 import keel.core.table.command.SpanDivider;
@@ -95,6 +94,8 @@ public final class EditBuilder {
   private final SideWithdrawal withdrawal;
   private final EditRevisions revisions;
   private final EntryPinner pinner;
+  private final SlotRecorder slots;
+  private final ReversalRecorder reversals;
   private final EditContext edit;
   private final Workspace workspace;
 
@@ -110,6 +111,8 @@ public final class EditBuilder {
             workspace.nodes(), workspace.version(), workspace.integrator(), siteIndex, timestamp);
     this.workspace = workspace;
     pinner = new EntryPinner(workspace.view(), workspace.tables());
+    slots = new SlotRecorder(edit, workspace.view(), workspace.tables());
+    reversals = new ReversalRecorder(edit);
     TreeEntries entries = new TreeEntries(edit, workspace.tree(), workspace.summary());
     deletes = new DeleteOperations(edit, workspace.tree(), entries);
     moves = new MoveOperations(edit, workspace.tree(), entries, deletes);
@@ -204,10 +207,11 @@ public final class EditBuilder {
     divideSpans(author, divider);
     textReverter.reportSkippedParagraphs();
     sides.closeDeferredSides();
-    new NarrowedCells(edit, workspace.view()).recordGuards();
     ConditionRecorder conditions = new ConditionRecorder(edit, workspace.tree(), baseVersion);
     conditions.recordChanges();
     OrderRecorder.recordOrder(edit, operations, conditions, this::finishTexts);
+    reversals.removeOutdatedRecords();
+    slots.recordSlots(operations, this::finishTexts);
   }
 
   /** As after a concurrent edit, the undo of this one leaves the splits. */
@@ -488,12 +492,13 @@ public final class EditBuilder {
         };
     CopiedCellReverter copiedCells =
         new CopiedCellReverter(edit, workspace.view(), workspace.tables(), inverses);
-    applyInverses(inverses, List.of(inverses.size()));
+    applyInverses(inverses, List.of(inverses.size()), List.of(undone));
     copiedCells.reportOutdatedCopies();
   }
 
   /** Reverts the last edit first. Each has as many {@code inverses} as {@code editSizes} says. */
-  private void applyInverses(List<Inverse> inverses, List<Integer> editSizes) {
+  private void applyInverses(
+      List<Inverse> inverses, List<Integer> editSizes, List<@Nullable Id> editIds) {
     Set<Inverse> remaining = Collections.newSetFromMap(new IdentityHashMap<>());
     remaining.addAll(
         textReverter.startUndo(
@@ -505,10 +510,14 @@ public final class EditBuilder {
                         .isUndoneBy(requestedOperations, edit.sites.unpack(id), edit.sites))));
     List<Inverse> applied = new ArrayList<>();
     int end = inverses.size();
-    for (int size : editSizes.reversed()) {
+    for (int index = editSizes.size() - 1; index >= 0; index--) {
+      int size = editSizes.get(index);
       List<Inverse> steps =
           inverses.subList(end - size, end).stream().filter(remaining::contains).toList();
+      slots.addUndoneSlots(steps);
+      reversals.startReversal(editIds.get(index), steps);
       applied.addAll(revertEdit(steps).reversed());
+      reversals.finishReversal();
       end -= size;
     }
     for (Inverse inverse : applied.reversed()) {
@@ -523,16 +532,16 @@ public final class EditBuilder {
   /** Applies the {@code inverses} of one edit, and returns those that no table has rejected. */
   private List<Inverse> revertEdit(List<Inverse> inverses) {
     MergedCells mergedCells = new MergedCells(edit, workspace.view());
+    List<Inverse> changes = new ArrayList<>(inverses);
+    changes.removeIf(
+        each -> each instanceof Inverse.RevertEntry change && Inverse.isReadByUndo(change.entry()));
     List<Inverse> steps =
         new RenewedEntries(edit.nodes)
-            .removeOutdatedRenewals(mergedCells.skipUnsafeTables(inverses));
+            .removeOutdatedRenewals(mergedCells.skipUnsafeTables(changes));
     List<Id> restoredEntries = mergedCells.listRestoredEntries(steps);
     textReverter.startEdit(steps);
     steps.reversed().forEach(this::applyInverse);
     restoreSpanRows(restoredEntries);
-    for (Id copy : mergedCells.listRedoneCopies(steps)) {
-      edit.runWithoutInverses(() -> applyOperation("", SpanWitnesses.markExtended(copy)));
-    }
     return steps;
   }
 
@@ -549,7 +558,7 @@ public final class EditBuilder {
     textReverter.extendSidesForDigits(inverses);
     CopiedCellReverter copiedCells =
         new CopiedCellReverter(edit, workspace.view(), workspace.tables(), inverses);
-    applyInverses(inverses, revert.editSizes());
+    applyInverses(inverses, revert.editSizes(), revert.editIds());
     copiedCells.updateCopies(operation -> applyOperation("", operation));
     copiedCells.reportOutdatedCopies();
   }

@@ -133,20 +133,6 @@ record MergedCells(EditContext edit, DocumentView view) {
     return row != null && row.state.isVisible() ? List.of(edit.sites.unpack(node.id)) : List.of();
   }
 
-  /**
-   * Returns the copies that {@code inverses}, which are applied, have restored in place of a
-   * source.
-   */
-  List<Id> listRedoneCopies(List<Inverse> inverses) {
-    return inverses.stream().noneMatch(Inverse.RepeatDelete.class::isInstance)
-        ? List.of()
-        : inverses.stream()
-            .filter(Inverse.RevertDelete.class::isInstance)
-            .filter(inverse -> RowCopies.isVisibleCopy(edit.nodes.getNode(inverse.node())))
-            .map(inverse -> edit.sites.unpack(inverse.node()))
-            .toList();
-  }
-
   /** The undo of a row's deletion also withdraws its author's later ones, but not their copies. */
   private boolean wouldRestoreSourceBesideCopy(List<Inverse> inverses) {
     if (inverses.size() != 1 || !(inverses.getFirst() instanceof Inverse.RevertDelete delete)) {

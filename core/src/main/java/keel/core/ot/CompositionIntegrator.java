@@ -154,7 +154,7 @@ public final class CompositionIntegrator {
   private static boolean mayRevealNode(Entry entry) {
     return switch (entry.kind()) {
       case ATTRIBUTE, DELETE, DISMISSAL, REPETITION, RETRACTION, MARK, NEXT_SIBLING -> false;
-      case CHOICE, CROSSING, CROSSING_CONTEXT, SEEN_ORDER, WITHDRAWAL -> false;
+      case CHOICE, CROSSING, CROSSING_CONTEXT, SEEN_ORDER, WITHDRAWAL, SLOT -> false;
       default -> !entry.kind().isContent();
     };
   }

@@ -256,6 +256,10 @@ final class InverseRecorder implements StepSink {
         step.run();
         addInverse(new Inverse.RevertEntry(node.id, entry, isInsert));
       }
+      case Entry.Reversal _, Entry.SlotRecord _ when isInsert && Inverse.isReadByUndo(entry) -> {
+        step.run();
+        addInverse(new Inverse.RevertEntry(node.id, entry, true));
+      }
       case Entry.TextSides sides
           when isInsert && sides.isClosed() && !Confirmations.isConfirmation(sides) -> {
         step.run();

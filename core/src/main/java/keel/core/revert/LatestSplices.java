@@ -43,8 +43,15 @@ final class LatestSplices implements StepSink {
 
     boolean hasOtherSteps;
 
+    /** Whether the latest insertion is of a slot record, which precedes the removal of others. */
+    boolean replacesSlotRecords;
+
     NodeSteps(Edit edit) {
       this.edit = edit;
+    }
+
+    boolean hasOnlySlotRecords() {
+      return replacesSlotRecords && steps.isEmpty() && !removesEntry && !hasOtherSteps;
     }
   }
 
@@ -69,7 +76,7 @@ final class LatestSplices implements StepSink {
     Long2ObjectMaps.fastForEach(
         stepsByNode,
         node -> {
-          if (isSkipped.test(node.getLongKey())) {
+          if (isSkipped.test(node.getLongKey()) || node.getValue().hasOnlySlotRecords()) {
             return;
           }
           List<Inverse> own =
@@ -189,15 +196,21 @@ final class LatestSplices implements StepSink {
 
   @Override
   public void insertEntry(long node, Entry entry) {
-    getSteps(node).hasOtherSteps |=
-        entry.kind() != EntryKind.TOMBSTONE && entry.kind() != EntryKind.TEXT_HEAD;
+    NodeSteps steps = getSteps(node);
+    steps.replacesSlotRecords = entry.kind() == EntryKind.SLOT && !Inverse.isReadByUndo(entry);
+    steps.hasOtherSteps |=
+        entry.kind() != EntryKind.TOMBSTONE
+            && entry.kind() != EntryKind.TEXT_HEAD
+            && !steps.replacesSlotRecords;
   }
 
   @Override
   public void removeEntry(long node, long entryId) {
     NodeSteps steps = getSteps(node);
-    steps.hasOtherSteps |= steps.removesEntry || !steps.steps.isEmpty();
-    steps.removesEntry = true;
+    if (!steps.replacesSlotRecords) {
+      steps.hasOtherSteps |= steps.removesEntry || !steps.steps.isEmpty();
+      steps.removesEntry = true;
+    }
   }
 
   @Override

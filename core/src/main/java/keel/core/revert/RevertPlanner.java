@@ -252,15 +252,20 @@ public final class RevertPlanner {
 
   private Operation createOperation(List<Inverse> selected) {
     List<Integer> editSizes = new ArrayList<>();
+    List<@Nullable Id> edits = new ArrayList<>();
     for (int start = 0, end = 1; end <= selected.size(); end++) {
       if (end == selected.size()
           || !Objects.equals(editIds.get(selected.get(start)), editIds.get(selected.get(end)))) {
         editSizes.add(end - start);
+        edits.add(editIds.get(selected.get(start)));
         start = end;
       }
     }
     return new Operation.Revert(
-        InverseEncoder.encode(selected, sites), editSizes, createRevertedTest(firstCounters));
+        InverseEncoder.encode(selected, sites),
+        editSizes,
+        edits,
+        createRevertedTest(firstCounters));
   }
 
   /** Static, because an operation must not keep the replay alive. */

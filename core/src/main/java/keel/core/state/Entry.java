@@ -203,6 +203,58 @@ public sealed interface Entry {
   }
 
   /**
+   * What an author saw of a merged cell. On a row, it describes one slot of that row. On an entry,
+   * it has the slots that the latest author of the content saw. Only conflicts depend on it.
+   *
+   * @param entry the entry that covered the slots
+   * @param span a hash of the span id, which the copies of {@code entry} share
+   * @param columns ids, separated by spaces
+   * @param rows empty on a row
+   */
+  record SlotRecord(
+      long id, Status status, long entry, int span, long contentHash, String columns, long[] rows)
+      implements Entry {
+    /** The order is stored. */
+    public enum Status {
+      COVERED,
+      /** The edit of this record has extended the span to the slot, so its undo may uncover it. */
+      ADDED,
+      /** The author has taken the slot from the span. */
+      RELEASED
+    }
+
+    @Override
+    public EntryKind kind() {
+      return EntryKind.SLOT;
+    }
+  }
+
+  /**
+   * The latest undo, redo or revert of {@code edit} that has changed one property of this node.
+   * Only conflicts depend on it.
+   *
+   * @param property empty for the position and liveness, or else "=" and the name of a value
+   * @param depth the number of reversals of {@code edit} so far; odd if that is undone
+   * @param baseDepth that of the latest reversal by another device that the author saw, or 0
+   * @param resultHash of the property as the author left it
+   */
+  record Reversal(long id, long edit, String property, int depth, int baseDepth, long resultHash)
+      implements Entry {
+    public boolean isUndone() {
+      return depth % 2 == 1;
+    }
+
+    public boolean hasSameSubject(Reversal other) {
+      return edit == other.edit && property.equals(other.property);
+    }
+
+    @Override
+    public EntryKind kind() {
+      return EntryKind.REVERSAL;
+    }
+  }
+
+  /**
    * Overrides the weak delete markers that have not seen it. It is written when an empty node gets
    * text, and when a node with content gets another predecessor.
    *

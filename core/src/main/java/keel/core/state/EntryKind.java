@@ -40,6 +40,8 @@ public enum EntryKind {
   STATEMENT,
   SEEN_ORDER,
   WITHDRAWAL,
+  SLOT,
+  REVERSAL,
   /** Held in a {@link Text}, not in the entry array. It stays last: its ordinal is not stored. */
   CHARACTER;
 

@@ -12,6 +12,13 @@ public sealed interface Inverse {
   /** The node to change; for text and marks, the text family. */
   long node();
 
+  /** Returns whether the {@link RevertEntry} of {@code entry} only informs an undo. */
+  static boolean isReadByUndo(Entry entry) {
+    return entry instanceof Entry.Reversal
+        || (entry instanceof Entry.SlotRecord slots
+            && slots.status() == Entry.SlotRecord.Status.ADDED);
+  }
+
   /** Reverts an insert. */
   record DeleteNode(long node) implements Inverse {}
 

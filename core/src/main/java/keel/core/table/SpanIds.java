@@ -6,6 +6,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import keel.core.NodeView;
+import keel.core.state.Entry;
+import keel.core.state.EntryKind;
+import keel.core.state.Node;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +42,24 @@ public final class SpanIds {
    */
   public static final String EXCLUDED = TableAttributes.PREFIX + "excluded-";
 
+  private static final Set<String> SPAN_ATTRIBUTES =
+      Set.of(
+          TableAttributes.MORE_ROWS,
+          TableAttributes.LAST_COLUMN,
+          TableAttributes.COPY_OF,
+          SPAN,
+          "nameend",
+          "spanname");
+
   private SpanIds() {}
+
+  /** Returns false only if {@code node} is no entry that spans, or has spanned, several slots. */
+  public static boolean mayBeSpan(Node node) {
+    return TableSource.isEntry(node.type)
+        && node.<Entry.Value>getList(EntryKind.ATTRIBUTE).stream()
+            .map(Entry.Value::name)
+            .anyMatch(name -> SPAN_ATTRIBUTES.contains(name) || name.startsWith(COLUMNS));
+  }
 
   /**
    * Returns whether {@code column} was inserted or moved into the span of {@code entry}, and not

@@ -302,6 +302,11 @@ public final class TableSource {
     return parent != null && GROUP_TYPES.contains(node.type()) ? document.getNode(parent) : node;
   }
 
+  /** Returns whether {@code type} is that of a row group or a column declaration. */
+  public static boolean isPart(String type) {
+    return type.equals("colspec") || type.equals("spanspec") || GROUP_TYPES.contains(type);
+  }
+
   public static boolean isEntry(String type) {
     return type.equals("entry") || type.equals("entrytbl");
   }

@@ -172,9 +172,9 @@ class FormatTwoSpanTest {
     assertMerge(setMoreRows(0), FormatTwoSpanTest::deleteLastColumn, "bolt B C");
     assertMerge(setMoreRows(0), deleteRow(2), "bolt B C");
     assertMerge(setMoreRows(1), insertRow(2), "bolt _ nut B C");
-    assertMerge(setMoreRows(1), setSpans(3, 3), "bolt nut B C D");
+    assertMerge(setMoreRows(1), setSpans(3, 3), "bolt nut B C D", "concurrent_split:_");
     assertMerge(setMoreRows(3), deleteRow(2), "bolt stud pin B C");
-    assertMerge(setMoreRows(3), setSpans(2, 2), "bolt nut B C");
+    assertMerge(setMoreRows(3), setSpans(2, 2), "bolt nut B C", "concurrent_split:_");
   }
 
   @Test
@@ -191,7 +191,10 @@ class FormatTwoSpanTest {
     assertMerge(insert, deleteRow(3), "bolt nut new B C");
     assertMerge(insert, setSpans(4, 2), "bolt nut new stud pin B C");
     assertMerge(
-        insert.andThen(peer -> FormatTwo.deleteRow(peer, 2)), setSpans(3, 1), "bolt new stud B");
+        insert.andThen(peer -> FormatTwo.deleteRow(peer, 2)),
+        setSpans(3, 1),
+        "bolt new stud B",
+        "concurrent_split:_");
   }
 
   @Test
@@ -267,9 +270,21 @@ class FormatTwoSpanTest {
   @Test
   void changedColumnsSurviveOtherCommands() {
     assertMerge(peer -> FormatTwo.setLastColumn(peer, 2), setSpans(2, 2), "bolt nut B");
-    assertMerge(peer -> FormatTwo.setLastColumn(peer, 4), setSpans(2, 2), "bolt nut B C D");
-    assertMerge(peer -> FormatTwo.setLastColumn(peer, 4), setSpans(2, 1), "bolt nut B");
-    assertMerge(peer -> FormatTwo.insertColumn(peer, "2.5"), setSpans(2, 3), "bolt nut B _ C D");
+    assertMerge(
+        peer -> FormatTwo.setLastColumn(peer, 4),
+        setSpans(2, 2),
+        "bolt nut B C D",
+        "concurrent_split:_");
+    assertMerge(
+        peer -> FormatTwo.setLastColumn(peer, 4),
+        setSpans(2, 1),
+        "bolt nut B",
+        "concurrent_split:_");
+    assertMerge(
+        peer -> FormatTwo.insertColumn(peer, "2.5"),
+        setSpans(2, 3),
+        "bolt nut B _ C D",
+        "concurrent_split:_");
     assertMerge(
         peer -> FormatTwo.insertColumn(peer, "3.5"),
         setSpans(2, 3),

@@ -276,21 +276,13 @@ class MergedCellTest {
   @Test
   void undoneDeletionThatLeavesASlotWithoutItsValueIsListed() {
     assertUndoRaceIsListed(
-        "concurrent_split",
-        planner -> planner.planDeleteColumn(1),
-        planner -> planner.planInsertColumn(1));
+        planner -> planner.planDeleteColumn(1), planner -> planner.planInsertColumn(1));
     assertUndoRaceIsListed(
-        "concurrent_split",
-        planner -> planner.planDeleteColumn(1),
-        planner -> planner.planMoveColumns(1, 1, 0));
+        planner -> planner.planDeleteColumn(1), planner -> planner.planMoveColumns(1, 1, 0));
     assertUndoRaceIsListed(
-        "edited_while_deleted",
-        planner -> planner.planDeleteColumn(2),
-        planner -> planner.planDeleteColumn(1));
+        planner -> planner.planDeleteColumn(2), planner -> planner.planDeleteColumn(1));
     assertUndoRaceIsListed(
-        "edited_while_deleted",
-        planner -> planner.planDeleteRow(1),
-        planner -> planner.planDeleteRow(0));
+        planner -> planner.planDeleteRow(1), planner -> planner.planDeleteRow(0));
   }
 
   @Test
@@ -302,13 +294,11 @@ class MergedCellTest {
   }
 
   private static void assertUndoRaceIsListed(
-      String expectedKind,
-      Function<TablePlanner, TablePlan> deletion,
-      Function<TablePlanner, TablePlan> command) {
+      Function<TablePlanner, TablePlan> deletion, Function<TablePlanner, TablePlan> command) {
     Peer peer = mergeUndoRace(deletion, command);
-    assertThat(peer.describeConflicts()).containsExactly(expectedKind + ":_");
-    assertThat(peer.document.getNode(peer.document.listConflicts().getFirst().node()).text())
-        .isEqualTo("80");
+    assertThat(peer.describeConflicts()).containsExactly("concurrent_split:_");
+    Id entry = peer.document.listConflicts().getFirst().sides().getFirst().target();
+    assertThat(peer.document.getNode(entry).text()).isEqualTo("80");
   }
 
   /**

@@ -14,7 +14,6 @@ import keel.core.Operation;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An undo gives no row or column a value that a merged cell got after they had left it. */
 class NarrowedCellTest {
@@ -52,9 +51,6 @@ class NarrowedCellTest {
 
   /** See journal/bugs/restored-row-takes-later-cell-value.md. */
   @Test
-  @ExpectedToFail(
-      value = "only an undo or a revert checks the guard",
-      withExceptions = AssertionError.class)
   void restoredRowTakesNoLaterValueSilently() {
     Peer peer = MergedCellTest.createPeer();
     Id row = getRow(peer, 3);

@@ -2,89 +2,185 @@ package keel.core.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.function.Function;
+import keel.core.Conflict;
 import keel.core.Id;
+import keel.core.Operation;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** An undo and its redo leave a concurrent revert; see journal/bugs/redo-cancels-revert.md. */
+/**
+ * Concurrent undos, redos and reverts of one edit give what those authors saw whose reversals do
+ * not cancel out, or else a conflict is listed.
+ */
 class RedoAgainstRevertTest {
-  @Test
-  void redoneTextOrAttributeKeepsAConcurrentRevert() {
-    assertRevertHolds(peer -> peer.replaceText("b", " the", ""), 1);
-    assertRevertHolds(RedoAgainstRevertTest::removeCondition, 1);
-  }
+  private static final String TREE = "R(S(a'Stop the pump. ' b'Vent the line.') T(c))";
 
-  @Test
-  @ExpectedToFail(
-      value = "the revert has not seen the new delete marker",
-      withExceptions = AssertionError.class)
-  void redoneDeletionKeepsAConcurrentRevert() {
-    assertRevertHolds(peer -> peer.deleteNode("b"), 1);
-  }
+  /** Each returns its last edit. */
+  @SuppressWarnings("ImmutableEnumChecker") // The functions have no state.
+  enum Command {
+    DELETION(peer -> peer.deleteNode("b")),
+    SECTION_DELETION(peer -> peer.deleteNode("S")),
+    RESTORE(
+        peer -> {
+          peer.deleteNode("b");
+          return peer.restoreNode("b");
+        }),
+    INSERT(peer -> peer.insertNode("S", 1, "d'Wait.'")),
+    LABEL(peer -> peer.relabelNode("S", "Valve")),
+    REORDERING(peer -> peer.moveNode("b", "S", 0)),
+    MOVE(peer -> peer.moveNode("b", "T", 1)),
+    TEXT_SPLIT(peer -> peer.splitText("b", "the", "d")),
+    SECTION_SPLIT(peer -> peer.splitNode("S", "b", "U")),
+    JOIN(peer -> peer.joinText("b", "a")),
+    TEXT(peer -> peer.replaceText("b", " the", "")),
+    ATTRIBUTE(peer -> peer.setAttribute("b", "condition", "H-101")),
+    ATTRIBUTE_CHANGE(
+        peer -> {
+          peer.setAttribute("b", "condition", "H-101");
+          return peer.setAttribute("b", "condition", "H-102");
+        }),
+    ATTRIBUTE_REMOVAL(
+        peer -> {
+          peer.setAttribute("b", "condition", "H-101");
+          return peer.setAttribute("b", "condition", null);
+        });
 
-  @Test
-  @ExpectedToFail(
-      value = "the revert has not seen the new label",
-      withExceptions = AssertionError.class)
-  void redoneLabelKeepsAConcurrentRevert() {
-    assertRevertHolds(peer -> peer.relabelNode("S", "Valve"), 1);
-  }
+    final Function<Peer, Id> action;
 
-  @Test
-  @ExpectedToFail(
-      value = "the revert has not seen the new target",
-      withExceptions = AssertionError.class)
-  void redoneMoveKeepsAConcurrentRevert() {
-    assertRevertHolds(peer -> peer.moveNode("b", "S", 0), 1);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "the revert has not seen the new boundary",
-      withExceptions = AssertionError.class)
-  void redoneSplitKeepsAConcurrentRevert() {
-    assertRevertHolds(peer -> peer.splitText("b", "the", "c"), 1);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "the revert has not seen the new join marker",
-      withExceptions = AssertionError.class)
-  void redoneJoinKeepsAConcurrentRevert() {
-    assertRevertHolds(peer -> peer.joinText("b", "a"), 1);
-  }
-
-  @Test
-  @ExpectedToFail(value = "the retraction is pruned", withExceptions = AssertionError.class)
-  void oftenRedoneAttributeKeepsAConcurrentRevert() {
-    assertRevertHolds(RedoAgainstRevertTest::removeCondition, 16);
-  }
-
-  private static void assertRevertHolds(Function<Peer, Id> command, int cycleCount) {
-    List<Peer> peers = Scenario.createPeers("R(S(a'Stop the pump. ' b'Vent the line.'))", 2);
-    Peer author = peers.getFirst();
-    Peer reverter = peers.getLast();
-    Id edit = command.apply(author);
-    Peer.synchronize(peers);
-    reverter.revertEdits(edit);
-    String expected = describeTree(reverter);
-    for (int count = 0; count < cycleCount; count++) {
-      edit = author.undoEdit(author.undoEdit(edit));
-    }
-    Peer.synchronize(peers);
-    if (reverter.describeConflicts().isEmpty()) {
-      assertThat(describeTree(reverter)).isEqualTo(expected);
+    Command(Function<Peer, Id> action) {
+      this.action = action;
     }
   }
 
-  private static Id removeCondition(Peer peer) {
-    peer.setAttribute("b", "condition", "H-101");
-    return peer.setAttribute("b", "condition", null);
+  @ParameterizedTest
+  @EnumSource
+  void redoKeepsAConcurrentRevertOrIsListed(Command command) {
+    for (int cycleCount : List.of(1, 16, 40)) {
+      List<Peer> peers = Scenario.createPeers(TREE, 2);
+      Id edit = command.action.apply(peers.getFirst());
+      Peer.synchronize(peers);
+      peers.getLast().revertEdits(edit);
+      String expected = describeTree(peers.getLast());
+      for (int count = 0; count < 2 * cycleCount; count++) {
+        edit = peers.getFirst().undoEdit(edit);
+      }
+      assertMerge(peers, expected, "cycleCount=" + cycleCount);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "TEXT")
+  void randomReversalsKeepEachNetChangeOrAreListed(Command command) {
+    for (int seed = 0; seed < Integer.getInteger("keel.reversals.count", 100); seed++) {
+      Random random = new Random(new Random(seed).nextLong());
+      List<Peer> peers = Scenario.createPeers(TREE, random.nextInt(2, 4));
+      Peer author = peers.getFirst();
+      Id common = command.action.apply(author);
+      StringBuilder trace = new StringBuilder("seed " + seed + ", in turn:");
+      for (int count = random.nextInt(3); count > 0; count--) {
+        Peer.synchronize(peers);
+        Peer peer = peers.get(random.nextInt(peers.size()));
+        common = reverseEdit(peer, common, peer.equals(author), random, trace);
+        trace.append(peers.indexOf(peer));
+        author = peer;
+      }
+      Peer.synchronize(peers);
+      String expected = describeTree(author);
+      for (Peer peer : peers) {
+        trace.append(", peer ").append(peers.indexOf(peer)).append(':');
+        int reversalCount = random.nextInt(5);
+        Id edit = common;
+        for (int count = 0; count < reversalCount; count++) {
+          edit = reverseEdit(peer, edit, count > 0 || peer.equals(author), random, trace);
+        }
+        expected = reversalCount % 2 == 1 ? describeTree(peer) : expected;
+      }
+      assertMerge(peers, expected, trace.toString());
+    }
+  }
+
+  /** See journal/bugs/redo-cancels-revert.md. */
+  @Test
+  @ExpectedToFail(
+      value = "a redo after a restart counts as another author's deletion",
+      withExceptions = AssertionError.class)
+  void randomReversalsOfATextKeepEachNetChangeOrAreListed() {
+    randomReversalsKeepEachNetChangeOrAreListed(Command.TEXT);
+  }
+
+  @Test
+  void restoreOrDismissalClosesTheConflictForGood() {
+    for (boolean isRestored : List.of(false, true)) {
+      List<Peer> peers = Scenario.createPeers(TREE, 2);
+      Peer peer = peers.getFirst();
+      Id deletion = peer.deleteNode("b");
+      Peer.synchronize(peers);
+      peers.getLast().revertEdits(deletion);
+      peer.undoEdit(peer.undoEdit(deletion));
+      Peer.synchronize(peers);
+      assertThat(peer.describeConflicts()).containsExactly("concurrent_undo:b");
+      Conflict conflict = peer.document.listConflicts().getFirst();
+      assertThat(conflict.sides())
+          .extracting(Conflict.Side::action)
+          .containsExactly(Conflict.Action.REDO, Conflict.Action.UNDO);
+
+      if (isRestored) {
+        peer.restoreNode("b");
+        assertThat(peer.describeConflicts()).isEmpty();
+        peer.deleteNode("b");
+      } else {
+        peer.apply(new Operation.Dismiss(conflict.id()));
+      }
+
+      assertThat(peer.describeConflicts()).isEmpty();
+    }
+  }
+
+  @Test
+  void undoneEditConflictsWithNoReversalOfAnEqualOne() {
+    Scenario.parseTree(TREE)
+        .editOffline(peer -> peer.undoEdit(peer.deleteNode("b")))
+        .editOffline(peer -> peer.undoEdit(peer.undoEdit(peer.deleteNode("b"))))
+        .assertConflicts();
+  }
+
+  private static Id reverseEdit(
+      Peer peer, Id edit, boolean isOwn, Random random, StringBuilder trace) {
+    if (random.nextInt(6) == 0) {
+      trace.append(" restart");
+      peer.restart();
+    }
+    peer.clockMillis += random.nextInt(2) * 20_000L;
+    boolean isUndo = isOwn && random.nextInt(3) > 0;
+    trace.append(isUndo ? " undo" : " revert");
+    return isUndo ? peer.undoEdit(edit) : peer.revertEdits(edit);
+  }
+
+  private static void assertMerge(List<Peer> peers, String expected, String description) {
+    Peer.synchronize(peers);
+    Peer peer = peers.getFirst();
+    peer.restart();
+    assertThat(peers.getLast().describeState()).as(description).isEqualTo(peer.describeState());
+    if (peer.describeConflicts().isEmpty()) {
+      assertThat(describeTree(peer)).as(description).isEqualTo(expected);
+    } else if (describeTree(peer).equals(expected)) {
+      assertThat(peer.describeConflicts())
+          .as(description)
+          .noneMatch(conflict -> conflict.startsWith("concurrent_undo"));
+    }
   }
 
   private static String describeTree(Peer peer) {
-    return peer.renderTree() + peer.getNode("b").attributes();
+    List<Object> nodes = new ArrayList<>();
+    peer.document.walkSubtree(
+        peer.document.getRootId(),
+        (node, depth) -> nodes.add(List.of(depth, node.label(), node.text(), node.attributes())));
+    return nodes.toString();
   }
 }

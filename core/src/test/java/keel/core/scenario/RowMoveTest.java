@@ -121,9 +121,6 @@ class RowMoveTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the copy is deleted although its source is",
-      withExceptions = AssertionError.class)
   void undoDuringTheDeletionOfTheSourceRowKeepsTheValue() {
     assertCopyKeepsItsValue(Peer::undoEdit, /* isConcurrent= */ true);
   }

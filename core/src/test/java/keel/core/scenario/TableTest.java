@@ -181,7 +181,8 @@ class TableTest {
         new Scenario(TableTest::insertCalsTable)
             .editOffline(peer -> applyPlan(peer, planner -> planner.planSetSpans(1, 0, 3, 1)))
             .editOffline(peer -> applyPlan(peer, planner -> planner.planFillCell(3, 0, "v"))),
-        "A B C|a[2x1] b[1x2]|b2 c2|v _ c3");
+        "A B C|a[2x1] b[1x2]|b2 c2|v _ c3",
+        "concurrent_split:_");
   }
 
   @Test
@@ -517,7 +518,8 @@ class TableTest {
         new Scenario(TableTest::insertTorqueTable)
             .editOffline(peer -> applyPlan(peer, planner -> planner.planSetSpans(0, 1, 2, 1)))
             .editOffline(peer -> typeInCell(peer, 1, 1, "90")),
-        "M10 50 _|M20 90 dry");
+        "M10 50 _|M20 90 dry",
+        "concurrent_split:_");
   }
 
   @Test
@@ -648,9 +650,9 @@ class TableTest {
     return readGrid(peer).rows().get(rowIndex).cells().get(cellIndex).entries().getFirst().id();
   }
 
-  static Scenario assertGrid(Scenario scenario, String expected) {
+  static Scenario assertGrid(Scenario scenario, String expected, String... expectedConflicts) {
     return scenario
-        .assertConflicts()
+        .assertConflicts(expectedConflicts)
         .forEachOutcome(
             peers -> peers.forEach(peer -> assertThat(renderGrid(peer)).isEqualTo(expected)));
   }

@@ -63,7 +63,7 @@ class UncoveredSlotTest {
               Peer peer = peers.getFirst();
               Conflict conflict = peer.document.listConflicts().getFirst();
               assertThat(peer.document.getNode(conflict.node()).text()).isEqualTo("50");
-              assertThat(conflict.sides().getLast().target()).isEqualTo(getRow(peer, rowIndex));
+              assertThat(conflict.sides().get(1).target()).isEqualTo(getRow(peer, rowIndex));
             });
   }
 
@@ -198,8 +198,7 @@ class UncoveredSlotTest {
           .editOffline(deletion)
           .forEachOutcome(
               peers ->
-                  assertThat(peers.getFirst().describeConflicts())
-                      .contains("edited_while_deleted:_"));
+                  assertThat(peers.getFirst().describeConflicts()).contains("concurrent_split:_"));
     }
   }
 
@@ -211,8 +210,7 @@ class UncoveredSlotTest {
           .editOffline(peer -> peer.undoEdit(peer.revertEdits(peer.log.getLast().getId())))
           .forEachOutcome(
               peers ->
-                  assertThat(peers.getFirst().describeConflicts())
-                      .contains("edited_while_deleted:_"));
+                  assertThat(peers.getFirst().describeConflicts()).contains("concurrent_split:_"));
     }
   }
 }

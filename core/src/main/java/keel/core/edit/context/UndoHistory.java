@@ -128,7 +128,8 @@ public final class UndoHistory {
       byte[] inverses = findInverses(edit);
       int count = inverses == null ? 0 : new ByteReader(inverses).readCount();
       if (inverses != null && count >= minCount) {
-        return new Operation.Revert(inverses, List.of(count), createIdTest(edit, sites));
+        return new Operation.Revert(
+            inverses, List.of(count), List.of(edit), createIdTest(edit, sites));
       }
     }
     return operation;

@@ -190,7 +190,8 @@ public final class TablePlanner {
             cell ->
                 cell.columnIndex() < columnIndex
                     && columnIndex < cell.columnIndex() + cell.columnSpan())
-        .forEach(cell -> SpanWitnesses.addRemoval(cell, column.id(), pins, operations));
+        .flatMap(cell -> cell.entries().stream())
+        .forEach(entry -> pins.addAll(SpanWitnesses.listChangedSpanPins(entry)));
     return new TablePlan(pins, operations);
   }
 
@@ -273,7 +274,7 @@ public final class TablePlanner {
     for (int index = 0; index < rowIndex; index++) {
       for (Grid.Cell cell : rows.get(index).cells()) {
         if (index + cell.rowSpan() > rowIndex) {
-          SpanWitnesses.addRemoval(cell, row.toString(), pins, operations);
+          cell.entries().forEach(entry -> pins.addAll(SpanWitnesses.listChangedSpanPins(entry)));
           pins.addAll(FormatTwoResize.listPins(cell.entries().getFirst(), row));
         }
       }
@@ -380,12 +381,6 @@ public final class TablePlanner {
         findEntry(rowIndex, entry)
             .setColumns(listIds(grid.columns().subList(columnIndex, columnIndex + columnSpan))));
     operations.addAll(spanRows.setRowSpan(rowSpan));
-    // The deletion of a first row or column copies only a cell that its author saw extend beyond
-    // it.
-    if (((anchor.rowSpan() == 1 && rowSpan > 1) || (anchor.columnSpan() == 1 && columnSpan > 1))
-        && !findEntry(rowIndex, entry).isEmpty()) {
-      operations.add(SpanWitnesses.markExtended(entry.id()));
-    }
     if (rowIndex + rowSpan < groupEnd
         && grid.rows().get(rowIndex + rowSpan).cells().stream()
             .noneMatch(cell -> cell.columnIndex() == columnIndex && !cell.entries().isEmpty())) {

@@ -28,6 +28,7 @@ final class TableReader<T> {
   private final Function<TableWindow, T> derivation;
   private final Map<RowKey, T> resultsByRow = new HashMap<>(0);
   private final Map<Id, Integer> windowCosts = new HashMap<>(0);
+  private int maxWindowCost = MAX_WINDOW_COST;
 
   TableReader(
       DocumentView document, TableSummaries summaries, Function<TableWindow, T> derivation) {
@@ -51,9 +52,14 @@ final class TableReader<T> {
     return result;
   }
 
+  /** Reads each table whole from now on. */
+  void disableWindows() {
+    maxWindowCost = 0;
+  }
+
   private TableWindow readWindow(NodeView table, NodeView row) {
     TableSummary summary =
-        row.state().isVisible() && windowCosts.getOrDefault(table.id(), 0) < MAX_WINDOW_COST
+        row.state().isVisible() && windowCosts.getOrDefault(table.id(), 0) < maxWindowCost
             ? summaries.findSummary(table)
             : null;
     TableWindow window =

@@ -10,6 +10,7 @@ import keel.core.state.Node;
 import keel.core.state.NodeSource;
 import keel.core.state.NodeTable;
 import keel.core.state.PackedIds;
+import keel.core.table.SpanIds;
 import keel.core.table.TableSource;
 import org.jspecify.annotations.Nullable;
 
@@ -44,9 +45,9 @@ public final class TableSummaries {
         discardAll(); // The children of a part change their parent without being touched.
         return;
       }
-      if (TableSummary.mayBeSpan(node)
-          || (before != null && TableSummary.mayBeSpan(before))
-          || ((node.type.equals("row") || TableSummary.isPart(node.type))
+      if (SpanIds.mayBeSpan(node)
+          || (before != null && SpanIds.mayBeSpan(before))
+          || ((node.type.equals("row") || TableSource.isPart(node.type))
               && hasNewPosition(before, node))) {
         changedIds.add(node.id);
       }
@@ -101,7 +102,7 @@ public final class TableSummaries {
     if (node == null) {
       return;
     }
-    boolean isPart = TableSummary.isPart(node.type);
+    boolean isPart = TableSource.isPart(node.type);
     if (isPart) {
       summaries.values().removeIf(summary -> summary.parts.contains(id));
     }

@@ -1,7 +1,6 @@
 package keel.core.table.command;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.Set;
 import java.util.stream.IntStream;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
@@ -18,15 +17,6 @@ import keel.core.table.TableSource;
 final class TableSummary {
   /** A table has no summary unless it, or one of its row groups, has this many children. */
   private static final int MIN_LONG_GROUP_SIZE = 32;
-
-  private static final Set<String> SPAN_ATTRIBUTES =
-      Set.of(
-          TableAttributes.MORE_ROWS,
-          TableAttributes.LAST_COLUMN,
-          TableAttributes.COPY_OF,
-          SpanIds.SPAN,
-          "nameend",
-          "spanname");
 
   /** The row groups and column declarations, in document order. */
   final LongArrayList parts = new LongArrayList();
@@ -52,19 +42,6 @@ final class TableSummary {
             .anyMatch(child -> child.getChildCount() >= MIN_LONG_GROUP_SIZE);
   }
 
-  static boolean isPart(String type) {
-    return type.equals("colspec")
-        || type.equals("spanspec")
-        || TableSource.GROUP_TYPES.contains(type);
-  }
-
-  static boolean mayBeSpan(Node node) {
-    return TableSource.isEntry(node.type)
-        && node.<Entry.Value>getList(EntryKind.ATTRIBUTE).stream()
-            .map(Entry.Value::name)
-            .anyMatch(name -> SPAN_ATTRIBUTES.contains(name) || name.startsWith(SpanIds.COLUMNS));
-  }
-
   void addRow(NodeSource nodes, Node row) {
     for (int index = 0; index < row.getChildCount(); index++) {
       addEntry(nodes.getNode(row.getChild(index)));
@@ -72,7 +49,7 @@ final class TableSummary {
   }
 
   void addEntry(Node entry) {
-    if (mayBeSpan(entry)) {
+    if (SpanIds.mayBeSpan(entry)) {
       mayHaveSpans = true;
       for (Entry.Value value : entry.<Entry.Value>getList(EntryKind.ATTRIBUTE)) {
         mayHaveCopies |= value.name().equals(TableAttributes.COPY_OF);
@@ -88,7 +65,7 @@ final class TableSummary {
       Node child = nodes.getNode(container.getChild(index));
       if (child.type.equals("row")) {
         addRow(nodes, child);
-      } else if (isPart(child.type)) {
+      } else if (TableSource.isPart(child.type)) {
         parts.add(child.id);
         if (isTable && TableSource.GROUP_TYPES.contains(child.type)) {
           addChildren(nodes, child, false);

@@ -1,0 +1,77 @@
+package keel.core.scenario;
+
+import static keel.core.scenario.TableTest.applyPlan;
+import static keel.core.scenario.TableTest.createEntry;
+import static keel.core.scenario.TableTest.createNode;
+import static keel.core.scenario.TableTest.createRow;
+import static keel.core.scenario.TableTest.getEntry;
+import static keel.core.scenario.TableTest.getRow;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import keel.core.Id;
+import keel.core.NodeContent;
+import keel.core.Operation;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The slot records of a merged cell cost time linear in its rows, and none in other rows. */
+class SlotCostTest {
+  private static final int ROW_COUNT = 400;
+
+  /** Each returns the measured action for a table of {@code rowCount} rows. */
+  enum Work implements IntFunction<Runnable> {
+    TYPING_IN_A_SMALL_CELL,
+    ROW_DELETION_IN_A_SMALL_CELL,
+    CONFLICTS_OF_SMALL_CELLS,
+    TYPING_IN_ONE_CELL,
+    ROW_DELETION_IN_ONE_CELL,
+    CONFLICTS_OF_ONE_CELL;
+
+    @Override
+    public Runnable apply(int rowCount) {
+      int rowSpan = name().endsWith("ONE_CELL") ? rowCount : 4;
+      Peer peer = createTable(rowCount, rowSpan);
+      int firstRow = (rowCount / 2) / rowSpan * rowSpan;
+      Operation typing = new Operation.Splice(getEntry(peer, firstRow, 1), 0, 0, "1", null);
+      Id row = getRow(peer, firstRow + 1);
+      peer.apply(typing);
+      return switch (this) {
+        case TYPING_IN_A_SMALL_CELL, TYPING_IN_ONE_CELL -> () -> peer.apply(typing);
+        case ROW_DELETION_IN_A_SMALL_CELL, ROW_DELETION_IN_ONE_CELL ->
+            () -> peer.apply(new Operation.Delete(row));
+        case CONFLICTS_OF_SMALL_CELLS, CONFLICTS_OF_ONE_CELL ->
+            () -> assertThat(peer.describeConflicts()).isEmpty();
+      };
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void workGrowsOnlyWithTheRowsConcerned(Work work) throws ClassNotFoundException {
+    long smallCount = WorkCounter.measureWork(work, ROW_COUNT).callCount();
+    long largeCount = WorkCounter.measureWork(work, 4 * ROW_COUNT).callCount();
+    double maxGrowth = work.name().endsWith("IN_A_SMALL_CELL") ? 1.5 : 5;
+    assertThat((double) largeCount / smallCount).isLessThan(maxGrowth);
+  }
+
+  /** A column command gives each merged cell its records. */
+  private static Peer createTable(int rowCount, int rowSpan) {
+    Map<String, String> span = Map.of("morerows", Integer.toString(rowSpan - 1));
+    NodeContent[] rows =
+        IntStream.range(0, rowCount)
+            .mapToObj(
+                index ->
+                    index % rowSpan == 0
+                        ? createNode(
+                            "row", Map.of(), createEntry("M8", Map.of()), createEntry("50", span))
+                        : createRow("M10"))
+            .toArray(NodeContent[]::new);
+    Peer peer = new Peer(Map.of(), 0);
+    TableTest.insertRoot(peer, createNode("table", Map.of("cols", "2"), rows));
+    applyPlan(peer, planner -> planner.planInsertColumn(2));
+    return peer;
+  }
+}
