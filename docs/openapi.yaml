@@ -883,7 +883,7 @@ paths:
     post:
       operationId: replaceGrant
       summary: Replace the roles or the name of a person
-      description: A promotion to publisher cancels their codes and keys, and the reply has a new `code`.
+      description: Sets the fields that differ from the present values; if none does, it confirms those given. A promotion to publisher cancels their codes and keys, and the reply has a new `code`.
       parameters:
         - { name: id, in: path, required: true, schema: { type: string } }
       requestBody:

@@ -1,6 +1,6 @@
 import type { ComponentChildren } from "preact";
 import { useState } from "preact/hooks";
-import { ROLES, type Person, type Role } from "../../api/people-types";
+import { ROLES, type PeopleReply, type Person, type Role } from "../../api/people-types";
 import { useQuery } from "../state/use-query";
 import { formatTitle } from "../state/wording";
 import type { Workspace } from "../state/workspace";
@@ -20,7 +20,33 @@ export interface Signing {
   path: string;
   needsAdministrator: boolean;
   /** The initial values of a grant. */
-  grant?: Omit<Person, "id">;
+  grant?: Grant & { id?: string };
+}
+
+type Grant = Omit<Person, "id">;
+
+/** Returns the fields of the request, which keep the changes that arrived while the form was open. */
+async function createGrantFields(
+  workspace: Workspace,
+  initial: Grant & { id?: string },
+  edited: Grant,
+): Promise<Partial<Grant>> {
+  if (initial.id === undefined) return edited;
+  const name = edited.name === initial.name ? {} : { name: edited.name };
+  const isUnchanged = (field: "roles" | "scope") =>
+    [...edited[field]].sort().join() === [...initial[field]].sort().join();
+  if (name.name !== undefined && isUnchanged("roles") && isUnchanged("scope")) return name;
+  const { items } = await workspace.api.requestJson<PeopleReply>("GET", "/people");
+  const current = items.find(({ id }) => id === initial.id) ?? initial;
+  const hasRole = (role: Role) =>
+    (edited.roles.includes(role) === initial.roles.includes(role) ? current : edited).roles.includes(
+      role,
+    );
+  return {
+    ...name,
+    roles: ROLES.filter(hasRole),
+    scope: (isUnchanged("scope") ? current : edited).scope,
+  };
 }
 
 export function openSigningDialog(workspace: Workspace, signing: Signing): void {
@@ -116,7 +142,12 @@ function SigningForm(props: {
       onSubmit={async (getField) => {
         const body = {
           [secretName]: getField(secretName),
-          ...(signing.grant && { name: getField("name"), roles, scope }),
+          ...(signing.grant &&
+            (await createGrantFields(workspace, signing.grant, {
+              name: getField("name"),
+              roles,
+              scope,
+            }))),
         };
         type Reply = { code?: string; adminKey?: string };
         const reply = await workspace.api.requestJson<Reply>("POST", signing.path, { body });

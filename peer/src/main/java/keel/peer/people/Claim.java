@@ -17,6 +17,7 @@ public sealed interface Claim {
    * @param scope the roots of the subtrees that an approver may approve; empty for the manual
    * @param retainedIds the person's statements that stay valid although {@code roles} would not
    *     authorize them
+   * @param changedFields those that it sets; it only repeats the others, as its signer saw them
    */
   record Grant(
       String personId,
@@ -24,13 +25,17 @@ public sealed interface Claim {
       Set<Role> roles,
       Set<Id> scope,
       Set<UUID> replacedIds,
-      Set<UUID> retainedIds)
+      Set<UUID> retainedIds,
+      Set<Field> changedFields)
       implements Claim {
-    /** {@code path} has a section and its ancestors. */
-    boolean mayApprove(Collection<Id> path) {
-      return roles.contains(Role.APPROVER) && coversPath(path);
+    /** Each merges independently of the others. The order is stored. */
+    public enum Field {
+      NAME,
+      ROLES,
+      SCOPE
     }
 
+    /** {@code path} has a section and its ancestors. */
     boolean coversPath(Collection<Id> path) {
       return scope.isEmpty() || !Collections.disjoint(path, scope);
     }

@@ -1,9 +1,11 @@
 package keel.peer.people;
 
+import java.util.Set;
 import keel.core.ByteReader;
 import keel.core.ByteWriter;
 import keel.core.MalformedDataException;
 import keel.peer.access.Encodings;
+import keel.peer.people.Claim.Grant.Field;
 
 /** The bytes of a {@link Claim}: a tag, and its fields in their declared order. */
 final class ClaimCodec {
@@ -27,6 +29,8 @@ final class ClaimCodec {
         Encodings.writeSet(writer, grant.scope(), Encodings::writeId);
         Encodings.writeSet(writer, grant.replacedIds(), Encodings::writeUuid);
         Encodings.writeSet(writer, grant.retainedIds(), Encodings::writeUuid);
+        Encodings.writeSet(
+            writer, grant.changedFields(), (output, field) -> output.writeVarint(field.ordinal()));
       }
       case Claim.Credential credential -> {
         writer.writeByte(CREDENTIAL);
@@ -69,7 +73,11 @@ final class ClaimCodec {
               Encodings.readSet(reader, input -> readConstant(input, Role.values())),
               Encodings.readSet(reader, Encodings::readId),
               Encodings.readSet(reader, Encodings::readUuid),
-              Encodings.readSet(reader, Encodings::readUuid));
+              Encodings.readSet(reader, Encodings::readUuid),
+              // A grant of format 4 ends here, and sets every field.
+              reader.hasRemaining()
+                  ? Encodings.readSet(reader, input -> readConstant(input, Field.values()))
+                  : Set.of(Field.values()));
       case CREDENTIAL ->
           new Claim.Credential(
               readConstant(reader, Claim.Credential.Kind.values()),

@@ -8,19 +8,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Predicate;
+import keel.peer.people.Claim.Grant.Field;
 
 /**
- * Tells what each authentic grant has changed. A grant repeats the fields that it leaves alone, so
- * a rename and a concurrent change of roles merge field by field. Thread-safe.
+ * Tells which authentic grants replace which. Only the grants that set a field decide its value, so
+ * concurrent changes of different fields all take effect. Thread-safe.
  */
 final class GrantHistory {
-  /** A grant that changes nothing counts as a change of roles, since it confirms them. */
-  private record Change(boolean setsName, boolean setsRoles) {}
-
   private final Map<UUID, Statement> statementsById;
-  private final Map<UUID, Change> changesById = new ConcurrentHashMap<>();
 
   GrantHistory(Map<UUID, Statement> statementsById) {
     this.statementsById = statementsById;
@@ -43,65 +38,28 @@ final class GrantHistory {
   }
 
   List<Statement> removeReplaced(List<Statement> grants) {
-    Set<Statement> replaced = listReplaced(grants);
+    Set<Statement> replaced =
+        listWithReplaced(
+            listGrants(
+                grants.stream().flatMap(each -> each.getGrant().replacedIds().stream()).toList()));
     return grants.stream().filter(each -> !replaced.contains(each)).toList();
   }
 
-  /** Returns the name that the latest rename up to the concurrent {@code grants} has set. */
+  /** Returns those of {@code grants} that set {@code field}, unless another such replaces them. */
+  List<Statement> listLatestChanges(Collection<Statement> grants, Field field) {
+    return removeReplaced(grants.stream().filter(each -> setsField(each, field)).toList());
+  }
+
+  static boolean setsField(Statement grant, Field field) {
+    return grant.getGrant().changedFields().contains(field);
+  }
+
+  /** Returns the name that the latest rename up to {@code grants} has set. */
   String resolveName(List<Statement> grants) {
-    return (grants.size() == 1 ? grants : listLatestChanges(grants, Change::setsName))
+    List<Statement> latest = removeReplaced(grants);
+    List<Statement> renames =
+        latest.size() == 1 ? latest : listLatestChanges(listWithReplaced(latest), Field.NAME);
+    return (renames.isEmpty() ? latest : renames)
         .stream().max(People.CHRONOLOGICAL_ORDER).orElseThrow().getGrant().name();
-  }
-
-  /** Returns {@code grants} without the renames whose roles one of {@code current} has replaced. */
-  List<Statement> removeOutdatedRenames(List<Statement> grants, List<Statement> current) {
-    return grants.stream()
-        .filter(
-            each ->
-                current.equals(List.of(each))
-                    || !isRenameOf(
-                        each, listReplaced(listLatestChanges(current, Change::setsRoles))))
-        .toList();
-  }
-
-  /**
-   * Returns whether {@code grant} is a rename that repeats the roles of some of {@code earlier}.
-   */
-  boolean isRenameOf(Statement grant, Set<Statement> earlier) {
-    return !getChange(grant).setsRoles
-        && earlier.containsAll(listLatestChanges(List.of(grant), Change::setsRoles));
-  }
-
-  private Set<Statement> listReplaced(List<Statement> grants) {
-    return listWithReplaced(
-        listGrants(
-            grants.stream().flatMap(each -> each.getGrant().replacedIds().stream()).toList()));
-  }
-
-  private List<Statement> listLatestChanges(List<Statement> grants, Predicate<Change> filter) {
-    return removeReplaced(
-        listWithReplaced(grants).stream().filter(each -> filter.test(getChange(each))).toList());
-  }
-
-  private Change getChange(Statement statement) {
-    Change change = changesById.get(statement.id());
-    if (change == null) {
-      Claim.Grant grant = statement.getGrant();
-      List<Statement> replaced = listGrants(grant.replacedIds());
-      boolean setsName = replaced.isEmpty() || !grant.name().equals(resolveName(replaced));
-      change =
-          new Change(
-              setsName,
-              replaced.isEmpty()
-                  || !setsName
-                  || listLatestChanges(replaced, Change::setsRoles).stream()
-                      .map(Statement::getGrant)
-                      .anyMatch(
-                          each ->
-                              !each.roles().equals(grant.roles())
-                                  || !each.scope().equals(grant.scope())));
-      changesById.put(statement.id(), change);
-    }
-    return change;
   }
 }

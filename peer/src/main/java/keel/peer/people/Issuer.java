@@ -10,11 +10,13 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import keel.core.Id;
 import keel.core.InvalidOperationException;
 import keel.peer.access.AccessException;
 import keel.peer.access.AdminKey;
 import keel.peer.access.SigningKey;
+import keel.peer.people.Claim.Grant.Field;
 import org.jspecify.annotations.Nullable;
 
 /** An administrator or publisher with an unlocked key, who signs the statements of one request. */
@@ -76,14 +78,15 @@ public final class Issuer {
             Set.of(),
             List.of(),
             List.of(),
+            List.of(),
             List.of());
-    signGrant(person, name, roles, scope);
+    signGrant(person, checkName(person, name), addReaderRole(roles), scope, Set.of(Field.values()));
     return person.id();
   }
 
   /**
-   * Replaces the grants of a person. A null {@code name}, {@code roles} or {@code scope} stays as
-   * it is.
+   * Changes a person. A {@code name}, {@code roles} or {@code scope} that is null is not set, so a
+   * concurrent change of it takes effect. Neither is one with the present value, unless all have.
    *
    * @param pathFinder returns a node and its ancestors
    * @return the new code after a promotion to publisher, which cancels all earlier codes and keys
@@ -96,12 +99,38 @@ public final class Issuer {
       @Nullable Set<Id> scope,
       Function<Id, Collection<Id>> pathFinder)
       throws AccessException {
-    Person person = getPerson(personId).resolveScope(pathFinder);
-    signGrant(
-        person,
-        name,
-        roles == null ? person.roles() : roles,
-        scope == null ? person.scope() : scope);
+    Person stored = getPerson(personId);
+    Person person = stored.resolveScope(pathFinder);
+    String newName = name == null ? person.name() : checkName(person, name);
+    Set<Role> newRoles = roles == null ? stored.roles() : addReaderRole(roles);
+    Set<Id> newScope = scope == null ? person.scope() : scope;
+    Set<Field> fields = EnumSet.noneOf(Field.class);
+    if (!newName.equals(person.name())) {
+      fields.add(Field.NAME);
+    }
+    if (!newRoles.equals(stored.roles())) {
+      fields.add(Field.ROLES);
+    }
+    if (!newScope.equals(person.scope())) {
+      fields.add(Field.SCOPE);
+    }
+    boolean isConfirmation = fields.isEmpty();
+    if (roles != null && (isConfirmation || !person.isSettled(person.roleGrants()))) {
+      fields.add(Field.ROLES);
+    }
+    if (scope != null && (isConfirmation || !person.isSettled(person.scopeGrants()))) {
+      fields.add(Field.SCOPE);
+    } else if (roles != null && !person.isSettled(person.scopeGrants())) {
+      if (!person.hasDisjointScopes(pathFinder)) {
+        fields.add(Field.SCOPE);
+      } else if (roles.contains(Role.APPROVER)) {
+        throw new AccessException(
+            "the concurrent scopes of "
+                + person.name()
+                + " have no subtree in common; set a scope together with the role approver");
+      }
+    }
+    signGrant(person, newName, newRoles, newScope, fields);
     if (roles == null
         || !roles.contains(Role.PUBLISHER)
         || person.roles().contains(Role.PUBLISHER)) {
@@ -164,14 +193,19 @@ public final class Issuer {
     }
   }
 
-  private void signGrant(Person person, @Nullable String name, Set<Role> roles, Set<Id> scope)
-      throws AccessException {
-    if (roles.contains(Role.PUBLISHER) || hasPublisherGrant(person)) {
-      requireAdministrator("appoint, change or remove a publisher");
-    }
+  private static Set<Role> addReaderRole(Set<Role> roles) {
     Set<Role> granted = EnumSet.noneOf(Role.class);
     if (granted.addAll(roles)) {
       granted.add(Role.READER);
+    }
+    return granted;
+  }
+
+  private void signGrant(
+      Person person, String name, Set<Role> roles, Set<Id> scope, Set<Field> fields)
+      throws AccessException {
+    if (roles.contains(Role.PUBLISHER) || hasPublisherGrant(person)) {
+      requireAdministrator("appoint, change or remove a publisher");
     }
     Set<UUID> credentialIds = collectIds(people.listCredentials(person.id()));
     Set<UUID> retainedIds =
@@ -179,28 +213,31 @@ public final class Issuer {
             each ->
                 !each.grantIds().isEmpty()
                     && credentialIds.contains(each.signerId())
-                    && !wouldAuthorize(roles, scope, each));
+                    && ((fields.contains(Field.ROLES) && !roles.contains(getRequiredRole(each)))
+                        || (fields.contains(Field.SCOPE) && !wouldCover(scope, each))));
     signClaim(
         new Claim.Grant(
             person.id(),
-            name == null ? person.name() : checkName(person, name),
-            granted,
+            name,
+            roles,
             scope,
-            collectIds(person.listAllGrants()),
-            retainedIds));
+            collectIds(people.removeReplaced(person.listAllGrants())),
+            retainedIds,
+            fields));
   }
 
-  private boolean wouldAuthorize(Set<Role> roles, Set<Id> scope, Statement statement) {
-    if (!(statement.claim() instanceof Claim.Decisions)) {
-      return roles.contains(Role.PUBLISHER);
-    }
-    return roles.contains(Role.APPROVER)
-        && (scope.isEmpty()
-            || people.listNamedRoleGrants(statement).stream()
-                .anyMatch(
-                    each ->
-                        !each.getGrant().scope().isEmpty()
-                            && scope.containsAll(each.getGrant().scope())));
+  private static Role getRequiredRole(Statement statement) {
+    return statement.claim() instanceof Claim.Decisions ? Role.APPROVER : Role.PUBLISHER;
+  }
+
+  /** Returns whether {@code scope} has every subtree for which {@code statement} counts. */
+  private boolean wouldCover(Set<Id> scope, Statement statement) {
+    return scope.isEmpty()
+        || !(statement.claim() instanceof Claim.Decisions)
+        || (people.isAuthentic(statement)
+            && people.listNamedChanges(statement, Field.SCOPE).stream()
+                .map(each -> each.getGrant().scope())
+                .anyMatch(named -> !named.isEmpty() && scope.containsAll(named)));
   }
 
   /** Returns the normalized {@code name} unless it is malformed or someone else has or had it. */
@@ -256,15 +293,16 @@ public final class Issuer {
 
   private Statement signClaim(Claim claim) throws AccessException {
     Set<UUID> grantIds =
-        publisherId == null ? Set.of() : collectIds(people.listAdministratorGrants(publisherId));
+        publisherId == null ? Set.of() : collectIds(people.listPublisherGrants(publisherId));
     Statement statement = Statement.signClaim(key, people.getManualId(), signerId, grantIds, claim);
     statements.add(statement.encoded());
     people = people.withStatements(List.of(statement.encoded()));
     return statement;
   }
 
-  private static boolean hasPublisherGrant(Person person) {
-    return person.listAllGrants().stream()
+  private boolean hasPublisherGrant(Person person) {
+    return Stream.of(people.removeReplaced(person.listAllGrants()), person.roleGrants())
+        .flatMap(List::stream)
         .map(Statement::getGrant)
         .anyMatch(People::appointsPublisher);
   }

@@ -24,6 +24,7 @@ import keel.core.Attribution;
 import keel.core.Id;
 import keel.core.StatementRecorders;
 import keel.core.view.StateView;
+import keel.peer.people.Claim.Grant.Field;
 import keel.storage.StoredManual;
 import org.jspecify.annotations.Nullable;
 
@@ -163,18 +164,20 @@ public final class People {
     if (authentic.isEmpty()) {
       return null;
     }
-    List<Statement> current =
-        grantHistory.removeReplaced(authentic.stream().filter(this::isValid).toList());
+    List<Statement> valid = authentic.stream().filter(this::isValid).toList();
+    List<Statement> current = listDecisiveGrants(valid);
     List<Statement> disputed =
-        grantHistory.removeReplaced(authentic).stream().filter(each -> !isValid(each)).toList();
-    List<Statement> limiting =
-        grantHistory.removeOutdatedRenames(
-            Stream.concat(current.stream(), disputed.stream()).toList(), current);
-    Set<Role> roles = intersectRoles(current.isEmpty() ? current : limiting);
+        listDecisiveGrants(authentic).stream().filter(each -> !isValid(each)).toList();
+    List<Statement> roleGrants = listFieldChanges(authentic, valid, Field.ROLES);
+    List<Statement> scopeGrants = listFieldChanges(authentic, valid, Field.SCOPE);
+    Set<Role> roles =
+        intersectRoles(roleGrants.stream().anyMatch(valid::contains) ? roleGrants : List.of());
+    if (scopeGrants.stream().noneMatch(valid::contains)) {
+      roles.remove(Role.APPROVER);
+    }
     // A publisher's concurrent grant must not remove another publisher.
-    if (isPublisher(listAdministratorGrants(personId))
-        && disputed.stream()
-            .filter(limiting::contains)
+    if (intersectRoles(listAdministratorGrants(personId)).contains(Role.PUBLISHER)
+        && roleGrants.stream()
             .allMatch(each -> !isByAdministrator(each) || appointsPublisher(each.getGrant()))) {
       roles.addAll(List.of(Role.READER, Role.PUBLISHER));
     }
@@ -183,14 +186,32 @@ public final class People {
             ? authentic.getLast().getGrant().name()
             : grantHistory.resolveName(current);
     Set<Id> scope = new TreeSet<>();
-    limiting.forEach(each -> scope.addAll(each.getGrant().scope()));
-    return new Person(personId, name, roles, scope, current, disputed, limiting);
+    scopeGrants.forEach(each -> scope.addAll(each.getGrant().scope()));
+    return new Person(personId, name, roles, scope, current, disputed, roleGrants, scopeGrants);
   }
 
-  private boolean isPublisher(List<Statement> administratorGrants) {
-    return intersectRoles(
-            grantHistory.removeOutdatedRenames(administratorGrants, administratorGrants))
-        .contains(Role.PUBLISHER);
+  List<Statement> removeReplaced(List<Statement> grants) {
+    return grantHistory.removeReplaced(grants);
+  }
+
+  /** Returns the latest of {@code grants}, and the latest changes of the roles and the scope. */
+  private List<Statement> listDecisiveGrants(List<Statement> grants) {
+    return Stream.of(
+            grantHistory.removeReplaced(grants),
+            grantHistory.listLatestChanges(grants, Field.ROLES),
+            grantHistory.listLatestChanges(grants, Field.SCOPE))
+        .flatMap(List::stream)
+        .distinct()
+        .toList();
+  }
+
+  /** Returns the latest valid changes of {@code field}, and the invalid ones that none replaces. */
+  private List<Statement> listFieldChanges(
+      List<Statement> authentic, List<Statement> valid, Field field) {
+    return Stream.of(valid, authentic)
+        .flatMap(grants -> grantHistory.listLatestChanges(grants, field).stream())
+        .distinct()
+        .toList();
   }
 
   /**
@@ -392,40 +413,35 @@ public final class People {
    */
   public boolean isValidAt(Statement statement, Collection<Id> path) {
     return isValid(statement)
-        && listLimitingGrants(statement, VALIDITY_DEPTH).allMatch(each -> each.mayApprove(path));
+        && listLimitingGrants(statement, Field.SCOPE, VALIDITY_DEPTH)
+            .allMatch(each -> each.getGrant().coversPath(path));
   }
 
-  /**
-   * Returns the grants that the authentic {@code statement} names, and each later or concurrent one
-   * that does not retain it.
-   */
-  private Stream<Claim.Grant> listLimitingGrants(Statement statement, int depth) {
-    Statement signer = Objects.requireNonNull(statementsById.get(statement.signerId()));
-    Set<Statement> earlier =
-        grantHistory.listWithReplaced(grantHistory.listGrants(statement.grantIds()));
+  /** Returns the changes of {@code field} that the authentic {@code statement} must satisfy. */
+  private Stream<Statement> listLimitingGrants(Statement statement, Field field, int depth) {
     return Stream.concat(
-            listNamedRoleGrants(statement).stream(),
-            listGrants(signer.getCredential().personId())
-                .filter(each -> isUnseen(each, statement, earlier, depth)))
-        .map(Statement::getGrant);
+        listNamedChanges(statement, field).stream(),
+        listUnseenChanges(statement, field).filter(each -> isEffective(each, depth)));
   }
 
-  /** Returns those of the grants that {@code statement} names that decide its signer's roles. */
-  List<Statement> listNamedRoleGrants(Statement statement) {
-    List<Statement> named = grantHistory.listGrants(statement.grantIds());
-    return grantHistory.removeOutdatedRenames(named, named);
+  /** Returns those of the grants that {@code statement} names that decide {@code field}. */
+  List<Statement> listNamedChanges(Statement statement, Field field) {
+    return grantHistory.listLatestChanges(grantHistory.listGrants(statement.grantIds()), field);
   }
 
   /**
-   * Returns whether {@code grant} is an effective change of roles that does not retain {@code
-   * statement} and is not among the {@code earlier} grants, which its signer held.
+   * Returns the changes of its signer's {@code field} that are later than those which {@code
+   * statement} names, or concurrent, and do not retain it. It verifies none.
    */
-  private boolean isUnseen(
-      Statement grant, Statement statement, Set<Statement> earlier, int depth) {
-    return !earlier.contains(grant)
-        && !grant.getGrant().retainedIds().contains(statement.id())
-        && isEffective(grant, depth)
-        && !grantHistory.isRenameOf(grant, earlier);
+  private Stream<Statement> listUnseenChanges(Statement statement, Field field) {
+    Statement signer = Objects.requireNonNull(statementsById.get(statement.signerId()));
+    Set<Statement> earlier = grantHistory.listWithReplaced(listNamedChanges(statement, field));
+    return listGrants(signer.getCredential().personId())
+        .filter(
+            each ->
+                GrantHistory.setsField(each, field)
+                    && !earlier.contains(each)
+                    && !each.getGrant().retainedIds().contains(statement.id()));
   }
 
   /** {@code statement} need not be in this set. */
@@ -450,9 +466,17 @@ public final class People {
   }
 
   /** Returns the grants that decide whether a person is a publisher. */
-  List<Statement> listAdministratorGrants(String personId) {
-    return grantHistory.removeReplaced(
-        listGrants(personId).filter(this::isByAdministrator).filter(this::isValid).toList());
+  private List<Statement> listAdministratorGrants(String personId) {
+    return grantHistory.listLatestChanges(listValidAdministratorGrants(personId), Field.ROLES);
+  }
+
+  /** Returns the grants that a statement of the publisher {@code personId} names. */
+  List<Statement> listPublisherGrants(String personId) {
+    return listDecisiveGrants(listValidAdministratorGrants(personId));
+  }
+
+  private List<Statement> listValidAdministratorGrants(String personId) {
+    return listGrants(personId).filter(this::isByAdministrator).filter(this::isValid).toList();
   }
 
   /** Returns {@code statements} and all those on which their authenticity depends. */
@@ -504,11 +528,15 @@ public final class People {
           !statement.grantIds().isEmpty()
               && areGrants(statement.grantIds(), personId, _ -> true)
               && (statement.claim() instanceof Claim.Decisions
-                  ? intersectRoles(listNamedRoleGrants(statement)).contains(Role.APPROVER)
-                  : intersectRoles(listNamedRoleGrants(statement)).contains(Role.PUBLISHER)
+                  ? hasNamedRole(statement, Role.APPROVER) && !listNamedChanges(statement, Field.SCOPE).isEmpty()
+                  : hasNamedRole(statement, Role.PUBLISHER)
                       && isExclusive(signer)
                       && mayPublisherSign(statement.claim()));
     };
+  }
+
+  private boolean hasNamedRole(Statement statement, Role role) {
+    return intersectRoles(listNamedChanges(statement, Field.ROLES)).contains(role);
   }
 
   private boolean mayPublisherSign(Claim claim) {
@@ -548,14 +576,15 @@ public final class People {
             && (signer.getCredential().kind() != Claim.Credential.Kind.KEY
                 || (statement.claim() instanceof Claim.Decisions
                     ? hasApproverGrants(statement, depth)
-                    : !isExcludedByDemotion(statement, signer.getCredential().personId(), depth))));
+                    : !isExcludedByDemotion(statement, depth))));
   }
 
   private boolean hasApproverGrants(Statement statement, int depth) {
-    return statement.grantIds().stream()
-            .allMatch(id -> isValid(Objects.requireNonNull(statementsById.get(id)), depth))
-        && listLimitingGrants(statement, depth)
-            .allMatch(each -> each.roles().contains(Role.APPROVER));
+    return Stream.of(Field.ROLES, Field.SCOPE)
+            .flatMap(field -> listNamedChanges(statement, field).stream())
+            .allMatch(each -> isValid(each, depth))
+        && listLimitingGrants(statement, Field.ROLES, depth)
+            .allMatch(each -> each.getGrant().roles().contains(Role.APPROVER));
   }
 
   /** {@code statement} is a cancellation or a demotion. */
@@ -564,15 +593,13 @@ public final class People {
   }
 
   /** A demotion has no effect on statements under a grant that has replaced it. */
-  private boolean isExcludedByDemotion(Statement statement, String publisherId, int depth) {
-    Set<Statement> earlier =
-        grantHistory.listWithReplaced(grantHistory.listGrants(statement.grantIds()));
-    return listGrants(publisherId)
+  private boolean isExcludedByDemotion(Statement statement, int depth) {
+    return listUnseenChanges(statement, Field.ROLES)
         .anyMatch(
             each ->
                 isByAdministrator(each)
                     && !appointsPublisher(each.getGrant())
-                    && isUnseen(each, statement, earlier, depth));
+                    && isEffective(each, depth));
   }
 
   private boolean isByAdministrator(Statement statement) {

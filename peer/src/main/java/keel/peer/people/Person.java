@@ -11,10 +11,12 @@ import keel.core.Id;
 /**
  * A person and their present roles.
  *
- * @param scope the subtrees that {@code limitingGrants} name; empty for the whole manual
- * @param grants the valid grants that no valid one replaces; several are concurrent
- * @param disputedGrants the invalid grants that none replaces; they remove roles, but add none
- * @param limitingGrants those of both that decide the roles and the scope
+ * @param scope the subtrees that {@code scopeGrants} name; empty for the whole manual
+ * @param grants the valid grants that no valid one replaces, and the latest valid changes of the
+ *     roles and of the scope
+ * @param disputedGrants likewise the invalid ones; they remove roles and subtrees, but add none
+ * @param roleGrants those of both that decide the roles; several are concurrent or disputed
+ * @param scopeGrants those of both that decide the scope
  */
 public record Person(
     String id,
@@ -23,11 +25,12 @@ public record Person(
     Set<Id> scope,
     List<Statement> grants,
     List<Statement> disputedGrants,
-    List<Statement> limitingGrants) {
+    List<Statement> roleGrants,
+    List<Statement> scopeGrants) {
   /** {@code path} has a section and its ancestors. */
   public boolean mayApprove(Collection<Id> path) {
     return roles.contains(Role.APPROVER)
-        && limitingGrants.stream().allMatch(each -> each.getGrant().mayApprove(path));
+        && scopeGrants.stream().allMatch(each -> each.getGrant().coversPath(path));
   }
 
   /**
@@ -37,13 +40,10 @@ public record Person(
    * @param pathFinder returns a node and its ancestors
    */
   public Person resolveScope(Function<Id, Collection<Id>> pathFinder) {
-    if (limitingGrants.size() < 2 || scope.isEmpty()) {
+    if (scopeGrants.size() < 2 || scope.isEmpty()) {
       return this;
     }
-    Set<Id> common = new TreeSet<>(scope);
-    for (Statement each : limitingGrants) {
-      common.removeIf(id -> !each.getGrant().coversPath(pathFinder.apply(id)));
-    }
+    Set<Id> common = listCommonSubtrees(pathFinder);
     Set<Role> remaining = new TreeSet<>(roles);
     if (common.isEmpty()) {
       remaining.remove(Role.APPROVER);
@@ -55,15 +55,34 @@ public record Person(
         common.isEmpty() ? scope : common,
         grants,
         disputedGrants,
-        limitingGrants);
+        roleGrants,
+        scopeGrants);
   }
 
-  /** Returns whether the roles are only those that concurrent grants have in common. */
+  /** Returns whether concurrent or disputed grants leave no subtree to approve. */
+  boolean hasDisjointScopes(Function<Id, Collection<Id>> pathFinder) {
+    return !scope.isEmpty() && listCommonSubtrees(pathFinder).isEmpty();
+  }
+
+  private Set<Id> listCommonSubtrees(Function<Id, Collection<Id>> pathFinder) {
+    Set<Id> common = new TreeSet<>(scope);
+    for (Statement each : scopeGrants) {
+      common.removeIf(id -> !each.getGrant().coversPath(pathFinder.apply(id)));
+    }
+    return common;
+  }
+
+  /** Returns whether the roles or subtrees are only those that concurrent grants have in common. */
   public boolean hasConcurrentGrants() {
-    return grants.stream().filter(limitingGrants::contains).count() > 1;
+    return Stream.of(roleGrants, scopeGrants)
+        .anyMatch(changes -> changes.stream().filter(grants::contains).count() > 1);
   }
 
-  /** Returns the grants that the next one replaces. */
+  /** Returns whether {@code changes}, of the roles or of the scope, are one valid grant. */
+  boolean isSettled(List<Statement> changes) {
+    return changes.size() == 1 && grants.containsAll(changes);
+  }
+
   List<Statement> listAllGrants() {
     return Stream.concat(grants.stream(), disputedGrants.stream()).toList();
   }

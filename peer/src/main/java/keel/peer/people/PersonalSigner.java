@@ -11,7 +11,7 @@ public record PersonalSigner(People people, Person person, Statement credential,
     List<Statement> grants =
         claim instanceof Claim.Decisions
             ? person.grants()
-            : people.listAdministratorGrants(person.id());
+            : people.listPublisherGrants(person.id());
     return Statement.signClaim(
         key, people.getManualId(), credential.id(), Issuer.collectIds(grants), claim);
   }

@@ -177,8 +177,9 @@ class PeopleTest {
     var author = site.enrolKey(site.addPerson(null, "Ben", AUTHOR));
     var publisher = site.enrolKey(site.addPerson(null, "Ada", PUBLISHER));
     UUID manualId = adminKey.getManualId();
-    Claim grant = new Claim.Grant("01", "Eve", AUTHOR, Set.of(), Set.of(), Set.of());
-    Claim appointment = new Claim.Grant("02", "Eve", PUBLISHER, Set.of(), Set.of(), Set.of());
+    Set<Claim.Grant.Field> fields = Set.of(Claim.Grant.Field.values());
+    Claim grant = new Claim.Grant("01", "Eve", AUTHOR, Set.of(), Set.of(), Set.of(), fields);
+    Claim appointment = new Claim.Grant("02", "Eve", PUBLISHER, Set.of(), Set.of(), Set.of(), fields);
 
     site.addAll(
         List.of(
@@ -289,7 +290,7 @@ class PeopleTest {
           current.getPerson("P" + signer).roles().contains(Role.PUBLISHER)
               && current.people.isActive(keys.get(signer).credential())
               && !roles.equals(PUBLISHER)
-              && current.getPerson(name).listAllGrants().stream()
+              && current.getPerson(name).roleGrants().stream()
                   .map(Statement::getGrant)
                   .noneMatch(People::appointsPublisher);
       EnrolmentCode code =
@@ -384,6 +385,64 @@ class PeopleTest {
     issuer.replaceGrant(personId, null, AUTHOR, null, id -> List.of(chapter, id));
     site.addAll(issuer.listStatements()).setRoles(null, "Ben", approver);
     assertThat(site.getPerson("Ben").scope()).containsExactly(section);
+  }
+
+  @Test
+  void publisherManagesAFormerPublisher() throws Exception {
+    var publisher = site.enrolKey(site.addPerson(null, "Ada", PUBLISHER));
+    site.addPerson(null, "Ben", PUBLISHER);
+    site.setRoles(null, "Ben", Set.of(Role.READER));
+    site.setRoles(publisher, "Ben", AUTHOR);
+
+    assertThat(site.getPerson("Ben").roles()).isEqualTo(AUTHOR);
+  }
+
+  @Test
+  void renameNeitherSettlesADisputedRoleNorVoidsAnApprovalIfItIsDisputed() throws Exception {
+    Set<Role> approver = Set.of(Role.READER, Role.APPROVER);
+    var publisher = site.enrolKey(site.addPerson(null, "Ada", PUBLISHER));
+    var key = site.enrolKey(site.addPerson(null, "Ben", approver));
+    site.addPerson(null, "Cy", Set.of(Role.READER));
+    Site offline = site.createCopy();
+    site.setRoles(null, "Ada", AUTHOR);
+    offline.setRoles(publisher, "Cy", approver);
+    Issuer disputed = offline.createIssuer(publisher);
+    disputed.replaceGrant(site.getPerson("Ben").id(), "Benjamin", null, null, Set::of);
+    Issuer administrator = offline.addAll(disputed.listStatements()).createIssuer(null);
+    administrator.replaceGrant(site.getPerson("Cy").id(), "Cyrus", null, null, Set::of);
+    offline.addAll(administrator.listStatements());
+    Statement approval =
+        new PersonalSigner(offline.people, offline.getPerson("Benjamin"), key.credential(), key.key())
+            .signClaim(new Claim.Decisions(""));
+    site.addAll(offline.statements);
+
+    assertThat(site.people.isValid(approval)).isTrue();
+    assertThat(site.getPerson("Cyrus").roles()).containsExactly(Role.READER);
+    assertThat(site.getPerson("Cyrus").disputedGrants()).hasSize(1);
+    site.setRoles(null, "Cyrus", Set.of(Role.READER));
+    assertThat(site.getPerson("Cyrus").disputedGrants()).isEmpty();
+  }
+
+  @Test
+  void statementCannotHideADemotionBehindARename() throws Exception {
+    var key = site.enrolKey(site.addPerson(null, "Ben", Set.of(Role.APPROVER)));
+    UUID firstGrantId = site.getPerson("Ben").grants().getFirst().id();
+    site.setRoles(null, "Ben", AUTHOR);
+    Issuer issuer = site.createIssuer(null);
+    issuer.replaceGrant(site.getPerson("Ben").id(), "Benjamin", null, null, Set::of);
+    site.addAll(issuer.listStatements());
+    Set<UUID> grantIds =
+        Set.of(firstGrantId, Statement.decode(issuer.listStatements().getFirst()).id());
+
+    assertThat(
+            site.people.isValid(
+                Statement.signClaim(
+                    key.key(),
+                    adminKey.getManualId(),
+                    key.credential().id(),
+                    grantIds,
+                    new Claim.Decisions(""))))
+        .isFalse();
   }
 
   @Test
