@@ -37,7 +37,10 @@ import keel.formats.xml.PictureReferences;
 import keel.formats.xml.Reserved;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the content of the sections of one state, on one thread. */
+/**
+ * Reads the content of the sections of one state, on one thread. A release of format 4 has the
+ * lines of that format: no hull variants, and fewer inherited warnings.
+ */
 public final class SectionReader {
   /** Bounds what nested content references add to one section; past it, that is incomplete. */
   private static final int MAX_REUSED_COUNT = 100_000;
@@ -175,6 +178,19 @@ public final class SectionReader {
     return targets;
   }
 
+  private boolean isWarning(Presenter nodePresenter, NodeView node) {
+    if (!tree.predatesFormatFive()) {
+      return nodePresenter.warnings.isWarning(node);
+    }
+    Role role = nodePresenter.findRole(node);
+    return role == Role.WARNING
+        || role == Role.CAUTION
+        || (role == Role.NOTE
+            && node.attributes()
+                .getOrDefault("type", node.type())
+                .matches("important|attention|notice|restriction"));
+  }
+
   private final class Walk {
     private final NodeView section;
     private final List<Line> lines = new ArrayList<>();
@@ -226,7 +242,7 @@ public final class SectionReader {
     /** Only what a line takes from another node can differ between the hulls that print it. */
     SectionContent createContent() {
       List<Line> allLines = new ArrayList<>(lines);
-      if (followsKey || lines.stream().anyMatch(line -> !line.targets().isEmpty())) {
+      if (!tree.predatesFormatFive() && (followsKey || lines.stream().anyMatch(line -> !line.targets().isEmpty()))) {
         for (SectionReader reader : getHullReaders()) {
           HullFilter filter = reader.presenter.hullFilter;
           if (filter.findExcludedAncestor(section) == null) {
@@ -261,7 +277,7 @@ public final class SectionReader {
         sharedWarnings =
             sharedWarnings.size() == warnings.size() ? sharedWarnings : List.copyOf(warnings);
         warningsBySubsection.put(
-            node.id(), next.procedure == null ? sharedWarnings : listWarningsInProcedure(next));
+            node.id(), next.procedure == null || tree.predatesFormatFive() ? sharedWarnings : listWarningsInProcedure(next));
         return;
       } else if (next.reuseDepth > MAX_REUSE_DEPTH
           || (next.reuseDepth > 0 && ++reusedCount > MAX_REUSED_COUNT)) {
@@ -274,7 +290,7 @@ public final class SectionReader {
       lines.add(line);
       boolean isPrinted = next.reuseDepth > 0 || tree.getOrigin(node).isPrinted();
       Id warning = next.warning;
-      if (warning == null && isPrinted && next.presenter.warnings.isWarning(node)) {
+      if (warning == null && isPrinted && isWarning(next.presenter, node)) {
         warning = node.id();
         emptyWarnings.add(warning);
       }
@@ -302,7 +318,7 @@ public final class SectionReader {
       }
       if (node.state() != NodeState.LIVE) {
         markIncomplete(next, node.id(), line.text());
-        if (next.warning == null && warning != null) {
+        if (next.warning == null && warning != null && !tree.predatesFormatFive()) {
           getGoverningLines(next).add(new Line(node.id(), "", INCOMPLETE_WARNING, List.of()));
         }
       }
@@ -361,10 +377,11 @@ public final class SectionReader {
         PendingNode next,
         @Nullable Id warning,
         boolean isOmitted) {
-      Id procedure =
-          next.depth > 0 && warning == null && next.presenter.warnings.endsScope(node)
-              ? node.id()
-              : next.procedure;
+      boolean endsScope =
+          tree.predatesFormatFive()
+              ? presentation.role() == Role.STEPS
+              : next.depth > 0 && warning == null && next.presenter.warnings.endsScope(node);
+      Id procedure = endsScope ? node.id() : next.procedure;
       for (Id child : tree.getChildren(node).reversed()) {
         pending.push(
             new PendingNode(
@@ -410,7 +427,7 @@ public final class SectionReader {
     }
 
     private void markIncomplete(PendingNode position, Id node, String text) {
-      if (position.warning != null) {
+      if (position.warning != null && !tree.predatesFormatFive()) {
         getGoverningLines(position)
             .add(new Line(position.warning, "", INCOMPLETE_WARNING, List.of()));
       }

@@ -16,6 +16,7 @@ import keel.core.DocumentView;
 import keel.core.Id;
 import keel.core.InvalidOperationException;
 import keel.core.Mark;
+import keel.core.MergeRules;
 import keel.core.NodeState;
 import keel.core.NodeView;
 import keel.core.Operation.SplitText;
@@ -99,6 +100,14 @@ public final class ManualTree {
         return size() > MAX_CACHE_SIZE;
       }
     };
+  }
+
+  /**
+   * Returns whether this is a release from before format 5. It keeps the words that its approvals
+   * cover, so a change of any unnumbered words must not apply to it.
+   */
+  public boolean predatesFormatFive() {
+    return getDocument().getRules().compareTo(MergeRules.FORMAT_5) < 0;
   }
 
   public CachingView getDocument() {

@@ -335,7 +335,7 @@ public final class ReferencePresenter {
         endTerm != null
             ? formatContent(endTerm)
             : target != null
-                ? isLink || isBranch
+                ? isLink || isBranch || tree.predatesFormatFive()
                     ? selectPresenter(target).describeTarget(target)
                     : describeTerm(element, target)
                 : Objects.requireNonNullElseGet(

@@ -39,6 +39,7 @@ final class Spacing {
   private final PresentedText text;
   private final List<Mark> marks;
   private final Vocabulary vocabulary;
+  private final boolean predatesFormatFive;
   private final StringBuilder[] befores;
   private final StringBuilder[] afters;
 
@@ -51,7 +52,8 @@ final class Spacing {
   /** Whether a script or code has started or ended since the last element ended. */
   private boolean isAttached;
 
-  Spacing(PresentedText text, List<Mark> marks, Vocabulary vocabulary) {
+  Spacing(PresentedText text, List<Mark> marks, Vocabulary vocabulary, boolean predatesFormatFive) {
+    this.predatesFormatFive = predatesFormatFive;
     this.text = text;
     this.marks = marks;
     this.vocabulary = vocabulary;
@@ -142,7 +144,7 @@ final class Spacing {
    */
   private boolean isFormat(int index) {
     PresentedText.Span span = text.spans().get(index);
-    return FORMAT_STYLES.contains(span.style()) && span.content() == null;
+    return !predatesFormatFive && FORMAT_STYLES.contains(span.style()) && span.content() == null;
   }
 
   /** Equation editors write 1,5 as two numbers and an operator. */

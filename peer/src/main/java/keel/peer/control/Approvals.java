@@ -317,6 +317,15 @@ public final class Approvals {
         allById);
   }
 
+  /** In a release of format 4, only an open rejection ends {@code approval}. */
+  private Set<String> listRejectedHashes(Review review, Decision approval) {
+    return tree.predatesFormatFive()
+        ? review.listDecisions(Decision.Verdict.REJECTED).stream()
+            .map(each -> each.leaf().contentHash())
+            .collect(Collectors.toSet())
+        : review.listUnseenRejections(approval);
+  }
+
   private OwnStatus computeOwnStatus(Id section) {
     Review review = readReview(section);
 
@@ -324,7 +333,7 @@ public final class Approvals {
         review.listDecisions(Decision.Verdict.APPROVED).stream()
             .filter(
                 each ->
-                    !review.listUnseenRejections(each).contains(each.leaf().contentHash())
+                    !listRejectedHashes(review, each).contains(each.leaf().contentHash())
                         && isInEffect(each))
             .toList();
     if (approvals.isEmpty()) {
@@ -339,7 +348,7 @@ public final class Approvals {
     List<String> hashes = SectionContent.listHashes(content.lines());
     for (Decision approval : approvals.reversed()) {
       if (hashes.contains(approval.leaf().contentHash())
-          && Collections.disjoint(hashes, review.listUnseenRejections(approval))
+          && Collections.disjoint(hashes, listRejectedHashes(review, approval))
           && findObstacle(section, content) == null) {
         subsections.put(section, List.copyOf(content.warningsBySubsection().keySet()));
         return new OwnStatus(Status.APPROVED, approval);
@@ -368,7 +377,7 @@ public final class Approvals {
                   && !reader.presenter.warnings.endsScope(node);
           node = tree.getNode(Objects.requireNonNull(node.parent()));
         }
-        if (isDeletedWarning
+        if (isDeletedWarning && !tree.predatesFormatFive()
             && tree.listPath(node).reversed().stream()
                 .takeWhile(each -> !tree.isSection(each))
                 .noneMatch(reader.presenter.warnings::endsScope)) {
@@ -388,11 +397,14 @@ public final class Approvals {
   }
 
   /** Also alters each disputed attribute, so that every line that depends on one changes. */
-  private static NodeView markDisputedValues(NodeView stored, List<Conflict> conflicts) {
+  private NodeView markDisputedValues(NodeView stored, List<Conflict> conflicts) {
     if (conflicts.isEmpty()) {
       return stored;
     }
     NodeView node = ConflictNotes.annotateNode(stored, conflicts);
+    if (tree.predatesFormatFive()) {
+      return node;
+    }
     Map<String, String> attributes = new TreeMap<>(node.attributes());
     conflicts.stream()
         .map(Conflict::attribute)

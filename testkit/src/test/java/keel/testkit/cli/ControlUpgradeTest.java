@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import keel.testkit.process.Directories;
 import keel.testkit.process.Json;
@@ -35,6 +36,7 @@ class ControlUpgradeTest {
   private static final Path FIXTURES =
       Launcher.findCheckout().resolve("testkit/fixtures/format-4/control");
   private static final List<String> PEER_NAMES = List.of("office", "berth", "hull");
+  private static final Pattern STATUS_WORD = Pattern.compile("version approval\">(\\w+)");
 
   @TempDir Path directory;
   private Workspace workspace;
@@ -146,6 +148,23 @@ class ControlUpgradeTest {
       assertThat(readApproval(data, unsentSection).get("status").asText()).isEqualTo("approved");
       ReleasedDataUpgradeTest.assertReleaseHashes(
           Json.parseLines(readExpected("office", "releases.jsonl")), data);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"dita", "docbook"})
+  void releaseKeepsItsApprovalStatuses(String name) throws Exception {
+    Path fixtures = FIXTURES.resolveSibling("approvals");
+    Path data = directory.resolve(name);
+    Directories.copyRecursively(fixtures.resolve(name), data);
+
+    for (String release : List.of("Approved", "Changed")) {
+      String html =
+          KEEL.runCommand("export", "--data", data, "--format", "html", "--release", release)
+              .requireSuccess();
+      assertThat(STATUS_WORD.matcher(html).results().map(match -> match.group(1)))
+          .as(release)
+          .isEqualTo(Files.readAllLines(fixtures.resolve(name + "-" + release + ".txt")));
     }
   }
 
