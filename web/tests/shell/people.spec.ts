@@ -169,3 +169,25 @@ test("keys that are refused one after another are in one notice", async ({
 
   await expect(page.getByText("Your text:")).toHaveText([/Your text: “145 Nm”/]);
 });
+
+test("the form of a person keeps the changes that arrive while it is open", async ({
+  startPeers,
+  openEditor,
+}) => {
+  const [peer] = await startPeers(SMALL_MANUAL, 1);
+  const ben = await postAsAdministrator(peer, "/people", { name: "Ben", roles: ["author"] });
+  const page = await openEditor(peer, null, await peer.findNodeId(TEXT));
+  await page.keyboard.press("Alt+5");
+  await page.getByRole("group", { name: "Ben" }).click();
+  await page.getByRole("button", { name: "Change…" }).click();
+  await page.getByLabel(/^Approver/).check();
+  const change = { name: "Ben Holm", roles: ["reader"] };
+  await postAsAdministrator(peer, `/people/${ben.person}/grants`, change);
+  await page.getByLabel("Administrator key").fill(await readFile(peer.adminKeyFile, "utf8"));
+  await page.getByRole("button", { name: "Sign", exact: true }).click();
+  await expect(page.getByRole("dialog")).toBeHidden();
+
+  expect(await peer.api.requestJson("GET", "/people")).toMatchObject({
+    items: [{ name: "Ben Holm", roles: ["reader", "approver"] }],
+  });
+});

@@ -39,9 +39,10 @@ async function createGrantFields(
   const { items } = await workspace.api.requestJson<PeopleReply>("GET", "/people");
   const current = items.find(({ id }) => id === initial.id) ?? initial;
   const hasRole = (role: Role) =>
-    (edited.roles.includes(role) === initial.roles.includes(role) ? current : edited).roles.includes(
-      role,
-    );
+    (edited.roles.includes(role) === initial.roles.includes(role)
+      ? current
+      : edited
+    ).roles.includes(role);
   return {
     ...name,
     roles: ROLES.filter(hasRole),

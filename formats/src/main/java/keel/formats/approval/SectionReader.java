@@ -242,7 +242,8 @@ public final class SectionReader {
     /** Only what a line takes from another node can differ between the hulls that print it. */
     SectionContent createContent() {
       List<Line> allLines = new ArrayList<>(lines);
-      if (!tree.predatesFormatFive() && (followsKey || lines.stream().anyMatch(line -> !line.targets().isEmpty()))) {
+      if (!tree.predatesFormatFive()
+          && (followsKey || lines.stream().anyMatch(line -> !line.targets().isEmpty()))) {
         for (SectionReader reader : getHullReaders()) {
           HullFilter filter = reader.presenter.hullFilter;
           if (filter.findExcludedAncestor(section) == null) {
@@ -277,7 +278,10 @@ public final class SectionReader {
         sharedWarnings =
             sharedWarnings.size() == warnings.size() ? sharedWarnings : List.copyOf(warnings);
         warningsBySubsection.put(
-            node.id(), next.procedure == null || tree.predatesFormatFive() ? sharedWarnings : listWarningsInProcedure(next));
+            node.id(),
+            next.procedure == null || tree.predatesFormatFive()
+                ? sharedWarnings
+                : listWarningsInProcedure(next));
         return;
       } else if (next.reuseDepth > MAX_REUSE_DEPTH
           || (next.reuseDepth > 0 && ++reusedCount > MAX_REUSED_COUNT)) {

@@ -48,7 +48,11 @@ final class TextPresenter {
               ? presentObject(parent.holder(), mark, vocabulary)
               : presentRange(parent.holder(), mark, content, vocabulary));
     }
-    return new Spacing(new PresentedText(content.text(), spans), content.marks(), vocabulary, tree.predatesFormatFive())
+    return new Spacing(
+            new PresentedText(content.text(), spans),
+            content.marks(),
+            vocabulary,
+            tree.predatesFormatFive())
         .arrangeWords(parent);
   }
 

@@ -377,7 +377,8 @@ public final class Approvals {
                   && !reader.presenter.warnings.endsScope(node);
           node = tree.getNode(Objects.requireNonNull(node.parent()));
         }
-        if (isDeletedWarning && !tree.predatesFormatFive()
+        if (isDeletedWarning
+            && !tree.predatesFormatFive()
             && tree.listPath(node).reversed().stream()
                 .takeWhile(each -> !tree.isSection(each))
                 .noneMatch(reader.presenter.warnings::endsScope)) {

@@ -528,7 +528,8 @@ public final class People {
           !statement.grantIds().isEmpty()
               && areGrants(statement.grantIds(), personId, _ -> true)
               && (statement.claim() instanceof Claim.Decisions
-                  ? hasNamedRole(statement, Role.APPROVER) && !listNamedChanges(statement, Field.SCOPE).isEmpty()
+                  ? hasNamedRole(statement, Role.APPROVER)
+                      && !listNamedChanges(statement, Field.SCOPE).isEmpty()
                   : hasNamedRole(statement, Role.PUBLISHER)
                       && isExclusive(signer)
                       && mayPublisherSign(statement.claim()));

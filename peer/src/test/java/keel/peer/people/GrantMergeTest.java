@@ -112,7 +112,9 @@ class GrantMergeTest {
                     && listLatestValues(scopeWrites, Set.of()).stream()
                         .allMatch(
                             each ->
-                                each.isEmpty() || each.contains(CHAPTER) || each.contains(section)));
+                                each.isEmpty()
+                                    || each.contains(CHAPTER)
+                                    || each.contains(section)));
       }
     }
   }

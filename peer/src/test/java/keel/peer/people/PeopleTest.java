@@ -179,7 +179,8 @@ class PeopleTest {
     UUID manualId = adminKey.getManualId();
     Set<Claim.Grant.Field> fields = Set.of(Claim.Grant.Field.values());
     Claim grant = new Claim.Grant("01", "Eve", AUTHOR, Set.of(), Set.of(), Set.of(), fields);
-    Claim appointment = new Claim.Grant("02", "Eve", PUBLISHER, Set.of(), Set.of(), Set.of(), fields);
+    Claim appointment =
+        new Claim.Grant("02", "Eve", PUBLISHER, Set.of(), Set.of(), Set.of(), fields);
 
     site.addAll(
         List.of(
@@ -412,7 +413,8 @@ class PeopleTest {
     administrator.replaceGrant(site.getPerson("Cy").id(), "Cyrus", null, null, Set::of);
     offline.addAll(administrator.listStatements());
     Statement approval =
-        new PersonalSigner(offline.people, offline.getPerson("Benjamin"), key.credential(), key.key())
+        new PersonalSigner(
+                offline.people, offline.getPerson("Benjamin"), key.credential(), key.key())
             .signClaim(new Claim.Decisions(""));
     site.addAll(offline.statements);
 
