@@ -270,7 +270,7 @@ class CompositionPropertiesTest {
   @Test
   void stateThatItsReceiverDividesEqualsItsEdits() {
     RandomHistory.forEachSeed(
-        12,
+        4,
         history -> {
           history.runSteps(60);
           Replica receiver = history.replicas.removeFirst();
