@@ -58,3 +58,9 @@ A link could instead learn its timeout from the silences that it has survived. T
 A peer's own timers tell a lack of CPU time from a fault of the network. A delay of over 4 s is a pause or a suspension, and does not count.
 
 The cost: while peers stall, a real failure is noticed up to 3 s later.
+
+## Costs for each gap
+
+A source compares each gap of a request for history with each of its own, on its event loop. A request now names at most 64 consecutive gaps, from a random start.
+Filling one gap also discarded the indexes of all others, which heartbeats then built again. Neither gain was timed.
+Still quadratic in the logs since the last checkpoint: `EditHistory.archiveLogs`, and the listing of the directory for each deleted mirror.

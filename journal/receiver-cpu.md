@@ -127,3 +127,23 @@ each with its driver on two cores, twice. The load average was 70 to 90 on 32 co
 
 So the fixes of 0.5.0 cost a receiver about 3%, which is within the noise. The target of 6% at 1,000 edits a second is still far. A profile of `a9d68c18` at that rate has the compilers
 at 25%, merging and logging at 14%, sockets and TLS at about 15%, and executed forms with events, the conflict count, collections, and checkpoints with composing at 7 to 8% each.
+
+## The compiler's threshold is not why receivers cost more on 1,000 peers
+
+There, a peer's share of a core rose from 16% at `a9d68c18` to 22% at `ac9325e8`, in one run each. Nine receivers in one cluster got the same 1,000 edits a second, with 100,000 nodes
+and editors open, on a machine at a load average of 60 to 120. Means of three, in percent of a core:
+
+| `Tier2InvokeNotifyFreqLog` | First 40 s | Seconds 160 to 280 | All 280 s |
+| --- | --- | --- | --- |
+| 17, the default | 21.3 | 17.6 | 18.4 |
+| 14 | 22.6 | 16.9 | 18.5 |
+| 11, the JVM's | 27.1 | 16.5 | 18.6 |
+
+So a warm receiver pays about 7% for the [cheaper first heal](jvm-profiles.md), and the default stays. Two clusters at the same time, with 400,000 nodes, three receivers each and no editors:
+
+| | First 40 s | Seconds 80 to 120 | Of those, the event loop; the compilers |
+| --- | --- | --- | --- |
+| `a9d68c18` | 19.0 | 11.9 | 6.3; 2.0 |
+| `7f0ce7ec` | 14.5 | 12.2 | 7.6; 1.3 |
+
+The rise did not repeat with so few peers, and its cause is not known.

@@ -13,6 +13,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import keel.core.ByteWriter;
+import keel.core.Hashes;
 import keel.core.Version;
 import keel.replication.version.Counters;
 import keel.replication.wire.Connection;
@@ -60,7 +61,9 @@ final class ReceiptSender {
   void sendDueReceipts(BooleanSupplier fetchingTest) {
     boolean isFetching = fetchingTest.getAsBoolean();
     recipients.keySet().removeIf(Connection::isClosed);
-    long digest = context.version.getDigest();
+    // The first changes when a local edit is published, and the second when a deferred one is
+    // merged.
+    long digest = Hashes.combine(context.version.getDigest(), context.replica.getVersionDigest());
     List<Connection> due = new ArrayList<>();
     for (Connection connection : context.neighbors) {
       Recipient recipient = getRecipient(connection);

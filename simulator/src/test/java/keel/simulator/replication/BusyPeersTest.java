@@ -3,8 +3,12 @@ package keel.simulator.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import keel.core.Difference;
+import keel.core.EditRange;
 import keel.core.Id;
+import keel.replication.version.EditRanges;
 import keel.simulator.network.AccessLink;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -50,6 +54,48 @@ class BusyPeersTest {
 
     assertThat(sites.cluster.peers)
         .allMatch(peer -> edits.stream().allMatch(peer.replica.version::contains));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void peerTakesNoThirdSmallCompositionWhileTwoWait(long seed) {
+    SimulatedCluster cluster = new SimulatedCluster(seed, 12);
+    List<SimulatedPeer> laptops = cluster.peers.subList(6, 12);
+    SimulatedPeer slowDesk = cluster.peers.get(5);
+    slowDesk.replica.mergeMicros = 50_000;
+    laptops.forEach(laptop -> laptop.replicator.setOnline(false));
+    laptops.forEach(laptop -> laptop.makeEdits(100, 30));
+    cluster.network.runFor(3000);
+
+    for (SimulatedPeer laptop : laptops) {
+      laptop.replicator.setOnline(true);
+      cluster.network.runFor(500);
+    }
+
+    assertThat(slowDesk.replicator.getStatus().pendingEditCount()).isEqualTo(200);
+    slowDesk.replica.mergeMicros = 0;
+    cluster.awaitConvergence();
+  }
+
+  @Test
+  void requestForHistoryNamesABoundedNumberOfGaps() {
+    SimulatedCluster cluster = new SimulatedCluster(1, 2);
+    SimulatedPeer desk = cluster.peers.getFirst();
+    SimulatedPeer laptop = cluster.peers.getLast();
+    laptop.replicator.setOnline(false);
+    for (int count = 0; count < 300; count++) {
+      EditRange range = EditRanges.computeRange(new Difference.Edits(List.of(desk.makeEdit(30))));
+      var _ = laptop.replica.mergeComposition(new Difference.Composition(range, 1, new byte[1]));
+    }
+    cluster.network.runFor(5000);
+    assertThat(laptop.replica.listHistoryGaps()).hasSize(300);
+    desk.replica.historyReaderCount = 0;
+    laptop.replicator.setOnline(true);
+
+    cluster.network.runUntil(() -> desk.replica.historyReaderCount > 0, 10_000);
+
+    assertThat(desk.replica.historyReaderCount).isLessThanOrEqualTo(64);
+    cluster.awaitHistory();
   }
 
   /** Each peer stalls once in two seconds, at a time of its own. */

@@ -62,6 +62,9 @@ final class FakeReplica implements Replica {
   /** Every edit that is reflected, in causal order. */
   final List<Edit> edits = new ArrayList<>();
 
+  /** If set, {@link #mergeEdits} only adds to it, as in a burst of typing. */
+  List<Edit> deferredEdits;
+
   final Counters version = new Counters();
   SimulatedPeer peer;
   boolean hasManual;
@@ -76,6 +79,7 @@ final class FakeReplica implements Replica {
   int installedCheckpointCount;
   int encodedChunkCount;
   int servedStateCount;
+  int historyReaderCount;
   int storedChunkCount;
 
   /** The time that a worker takes for each edit of a composition, to build it and to merge it. */
@@ -215,7 +219,7 @@ final class FakeReplica implements Replica {
   @Override
   public void mergeEdits(List<Edit> remoteEdits) {
     requireSpace();
-    remoteEdits.forEach(edit -> applyEdit(edit, null));
+    remoteEdits.forEach(deferredEdits != null ? deferredEdits::add : edit -> applyEdit(edit, null));
   }
 
   private void requireSpace() {
@@ -352,6 +356,7 @@ final class FakeReplica implements Replica {
 
   @Override
   public HistoryReader openHistoryReader(EditRange range) {
+    historyReaderCount++;
     if (gaps.stream().noneMatch(gap -> overlaps(gap, range))) {
       Iterator<Edit> iterator = madeEdits.listEdits(range).iterator();
       return maxBytes ->

@@ -2,12 +2,14 @@ package keel.simulator.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import keel.core.Edit;
 import keel.core.Id;
 import keel.replication.AddressStore;
 import keel.replication.holding.DirectoryLocation;
@@ -60,6 +62,24 @@ class HoldingsTest {
     assertThat(findHolders(cluster, edit).values())
         .hasSize(8)
         .allMatch(report -> report.holdsEdit() == (report.deviceKey() != getKey(laptop)));
+  }
+
+  @Test
+  void deferredEditGetsAReceiptOnceItIsMerged() {
+    SimulatedCluster cluster = new SimulatedCluster(1, 2);
+    cluster.peers.forEach(this::startReceipts);
+    SimulatedPeer laptop = cluster.peers.getLast();
+    List<Edit> deferred = new ArrayList<>();
+    laptop.replica.deferredEdits = deferred;
+    Id edit = cluster.peers.getFirst().makeEdit(30).getId();
+    cluster.network.runFor(3000);
+    laptop.replica.deferredEdits = null;
+    laptop.replica.mergeEdits(deferred);
+    cluster.network.runFor(3000);
+    cluster.killPeer(laptop);
+    cluster.network.runFor(30_000);
+
+    assertThat(findHolders(cluster, edit).get(getKey(laptop)).holdsEdit()).isTrue();
   }
 
   @Test

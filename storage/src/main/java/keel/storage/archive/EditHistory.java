@@ -385,8 +385,7 @@ public final class EditHistory {
             filled -> {
               addSegment(segment);
               if (filled.gap.ranges().length == 0) {
-                gaps.remove(gapIndex);
-                gapRanges.clear();
+                gapRanges.remove(gaps.remove(gapIndex).ranges());
               } else {
                 gaps.set(gapIndex, filled.gap);
                 filledPrefix = filled;
