@@ -60,12 +60,19 @@ final class SlotConflicts {
       List<Node> rows =
           new ArrayList<>(listRowsBeyond(run.getFirst(), -1, marginRowCount).reversed());
       rows.addAll(run);
-      rows.addAll(listRowsBeyond(run.getLast(), 1, marginRowCount));
+      rows.addAll(listRowsBeyond(run.getLast(), 1, Math.max(1, marginRowCount)));
       table.selectRows(rows);
     }
     slots = new Slots(new TableSource(table, nodes.sites.unpack(table.table.id)));
     records = new SlotRecords(nodes);
     run.forEach(this::checkRow);
+    int index = slots.rows.indexOf(nodes.sites.unpack(run.getLast().id));
+    slots.rows.subList(index + 1, slots.rows.size()).stream()
+        .takeWhile(
+            row -> slots.getCells(row).values().stream().anyMatch(cell -> cell.isInSpan(span)))
+        .map(row -> nodes.getNode(nodes.sites.pack(row)))
+        .takeWhile(row -> !listSpans(row).contains(span))
+        .forEach(this::checkRow);
   }
 
   /** Reads no other node. */
@@ -170,7 +177,7 @@ final class SlotConflicts {
             if (unseenValues.isEmpty()) {
               unseenValues.add(createValueSide(cell));
             }
-            long recordId = (all.isEmpty() ? ofSpan : all).getFirst().id();
+            long recordId = all.isEmpty() ? row.id : all.getFirst().id();
             unseenRows.putIfAbsent(rowId, createSide(Conflict.Action.KEEP, recordId, row.id));
           }
         });

@@ -17,6 +17,8 @@ import keel.core.tree.ChildLists;
 
 /** The table around one entry, read from the stored nodes for the conflicts of that entry. */
 final class StoredTable implements TableNodes {
+  private static final int MAX_LEADING_ROW_COUNT = 4;
+
   final Node row;
   final Node table;
 
@@ -44,16 +46,20 @@ final class StoredTable implements TableNodes {
     selectChildren(group, rows);
   }
 
-  /** Keeps the column specifications, which precede the rows. */
+  /**
+   * Keeps the column specifications, which precede all rows but those that were moved to the start.
+   */
   private void selectChildren(Node parent, List<Node> children) {
     List<Id> ids = new ArrayList<>();
+    int rowCount = 0;
     for (int index = 0; index < parent.getChildCount(); index++) {
       Node child = nodes.findVisibleNode(parent.getChild(index));
       if (child != null) {
-        if (child.type.equals("row") || TableSource.GROUP_TYPES.contains(child.type)) {
+        if (!child.type.equals("row") && !TableSource.GROUP_TYPES.contains(child.type)) {
+          ids.add(nodes.sites.unpack(child.id));
+        } else if (++rowCount > MAX_LEADING_ROW_COUNT) {
           break;
         }
-        ids.add(nodes.sites.unpack(child.id));
       }
     }
     children.forEach(child -> ids.add(nodes.sites.unpack(child.id)));

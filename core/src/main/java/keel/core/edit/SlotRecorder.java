@@ -68,11 +68,13 @@ final class SlotRecorder {
   }
 
   /** The author of such an operation has not chosen what it does to the slots of a merged cell. */
-  private static boolean hasImplicitResult(Operation operation) {
+  private boolean hasImplicitResult(Operation operation) {
     return operation instanceof Operation.Undo
         || operation instanceof Operation.Revert
         || operation instanceof Operation.Restore
-        || operation instanceof Operation.Resolve;
+        || operation instanceof Operation.Resolve
+        || (operation instanceof Operation.Move move
+            && edit.getNode(move.node()).type.equals("row"));
   }
 
   private final class Comparison {
@@ -91,7 +93,7 @@ final class SlotRecorder {
       formerSlots = new SlotReader(view, before, tables);
       presentSlots = new SlotReader(view, edit.nodes.createUncachedSource(), tables);
       formerRecords = new SlotRecords(before);
-      isExplicit = operations.stream().noneMatch(SlotRecorder::hasImplicitResult);
+      isExplicit = operations.stream().noneMatch(SlotRecorder.this::hasImplicitResult);
       List<Operation.SetAttribute> changes =
           operations.stream()
               .filter(Operation.SetAttribute.class::isInstance)
@@ -237,16 +239,20 @@ final class SlotRecorder {
     private List<SlotRecord> planKeptSlot(
         Slot slot, List<SlotRecord> records, Slots.Cell cell, boolean addsFirstRecord) {
       List<SlotRecord> result = new ArrayList<>(records);
-      if (!cell.isMerged() || cell.hashContent() == Slots.EMPTY_HASH) {
+      if (!cell.isMerged()) {
         return result;
       }
+      boolean isEmpty = cell.hashContent() == Slots.EMPTY_HASH;
       List<SlotRecord> own = records.stream().filter(each -> cell.isInSpan(each.span())).toList();
       if (own.isEmpty()) {
         if (addsFirstRecord
             && !formerRecords.hasUnseenValue(records, cell, slot.row, slot.column)) {
-          result.add(createRecord(slot, cell, Status.COVERED, SlotRecords.ANY_HASH));
+          result.add(
+              createRecord(
+                  slot, cell, Status.COVERED, isEmpty ? Slots.EMPTY_HASH : SlotRecords.ANY_HASH));
         }
-      } else if (own.stream()
+      } else if (!isEmpty
+          && own.stream()
               .anyMatch(
                   each -> SlotRecords.isReleased(each) || each.contentHash() == Slots.EMPTY_HASH)
           && !presentRecords.hasUnseenValue(records, cell, slot.row, slot.column)) {
@@ -281,10 +287,7 @@ final class SlotRecorder {
       }
       boolean isChosen = isExplicit && (former != null || records.isEmpty());
       // The edits of earlier formats have recorded no slots.
-      if (former != null
-          && (isChosen
-              || undoneSlots.contains(slot)
-              || records.stream().allMatch(each -> each.contentHash() == SlotRecords.ANY_HASH))) {
+      if (former != null && (isChosen || undoneSlots.contains(slot) || records.isEmpty())) {
         result.replaceAll(each -> cell.isInSpan(each.span()) ? each : copyAsReleased(each));
       }
       if (cell.isMerged()) {

@@ -16,7 +16,9 @@ import org.jspecify.annotations.Nullable;
  * authors saw there. It knows no command. See journal/slot-records.md.
  */
 public final class SlotRecords {
-  /** The content hash of a slot that no edit has changed, so that each typist has seen it. */
+  /**
+   * The content hash of a slot that no edit has changed, which each typist of its entry has seen.
+   */
   public static final long ANY_HASH = 0;
 
   /** The content hash of a slot in which nobody has seen any value of its span. */
@@ -61,7 +63,7 @@ public final class SlotRecords {
   public boolean hasUnseenValue(List<SlotRecord> records, Slots.Cell cell, Id row, String column) {
     if (cell.startsAt(row, column)
         ? records.stream().noneMatch(each -> !isReleased(each) && each.contentHash() == UNSEEN_HASH)
-        : !mayHaveUnseenValue(records, cell, row)) {
+        : !mayHaveUnseenValue(records, cell)) {
       return false;
     }
     if (cell.hashContent() == Slots.EMPTY_HASH
@@ -90,11 +92,17 @@ public final class SlotRecords {
         cell, _ -> cell.rows.stream().anyMatch(row -> hasRecordInRow(cell, row)));
   }
 
-  /** A row and a column that two authors have added to a cell meet in a slot without a record. */
-  private boolean mayHaveUnseenValue(List<SlotRecord> records, Slots.Cell cell, Id row) {
+  /**
+   * An edit records all slots of a cell, so only a merge has extended it to one without a record.
+   */
+  private boolean mayHaveUnseenValue(List<SlotRecord> records, Slots.Cell cell) {
     return records.isEmpty()
-        ? hasRecordInRow(cell, row)
-        : records.stream().anyMatch(record -> record.contentHash() != ANY_HASH);
+        ? hasAnyRecord(cell)
+        : records.stream()
+            .anyMatch(
+                record ->
+                    record.contentHash() != ANY_HASH
+                        || !cell.listEntryIds().contains(nodes.sites.unpack(record.entry())));
   }
 
   private boolean hasRecordInRow(Slots.Cell cell, Id id) {

@@ -142,6 +142,22 @@ class RowMoveTest {
   }
 
   @Test
+  void rowWithoutEntriesKeepsItsMergedValue() {
+    Peer peer = new Peer(Map.of(), 0);
+    TableTest.insertRoot(
+        peer,
+        TableTest.createNode(
+            "table",
+            Map.of(),
+            TableTest.createNode(
+                "row", Map.of(), TableTest.createEntry("50", Map.of("morerows", "1"))),
+            TableTest.createRow(),
+            TableTest.createRow()));
+    peer.apply(createMove(peer, 1, 2));
+    assertThat(renderGrid(peer)).isEqualTo("50|_|50");
+  }
+
+  @Test
   void randomMovesKeepEveryValue() {
     for (int seed = 0; seed < 1000; seed++) {
       Random random = new Random(seed);

@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import keel.core.Conflict;
 import keel.core.Id;
 import keel.core.NodeState;
@@ -96,20 +97,25 @@ class SlotPropertiesTest {
 
   private static boolean changesText(Action action, Slot slot) {
     List<NodeView> before = readEntries(action.before()).getOrDefault(slot, List.of());
-    return readEntries(action.after()).get(slot).stream()
-        .anyMatch(
-            entry ->
-                before.stream()
-                    .anyMatch(
-                        old -> old.id().equals(entry.id()) && !old.text().equals(entry.text())));
+    List<NodeView> after = readEntries(action.after()).get(slot);
+    return (before.size() > after.size() && before.containsAll(after))
+        || after.stream()
+            .anyMatch(
+                entry ->
+                    before.stream()
+                        .anyMatch(
+                            old ->
+                                old.id().equals(entry.id()) && !old.text().equals(entry.text())));
   }
 
   /** Returns whether the slot got a value that no later or concurrent action has removed. */
   private static boolean hasLostValue(TableHistory history, List<Action> actions, Slot slot) {
-    Set<String> formerValues = new HashSet<>(getValues(history.initial, slot));
-    actions.forEach(action -> formerValues.addAll(getValues(action.after(), slot)));
+    List<NodeView> formerEntries =
+        Stream.concat(Stream.of(history.initial), actions.stream().map(Action::after))
+            .flatMap(grid -> readEntries(grid).getOrDefault(slot, List.of()).stream())
+            .toList();
     List<Action> removals =
-        actions.stream().filter(action -> removesValue(action, slot, formerValues)).toList();
+        actions.stream().filter(action -> removesValue(action, slot, formerEntries)).toList();
     return (hasValue(history.initial, slot) && removals.isEmpty())
         || actions.stream()
             .filter(action -> fillsSlot(action, slot))
@@ -122,7 +128,7 @@ class SlotPropertiesTest {
    * An undo may empty only a slot that the undone action had filled or merged. A resize chooses all
    * slots of its value, also those that it leaves empty.
    */
-  private static boolean removesValue(Action action, Slot slot, Set<String> formerValues) {
+  private static boolean removesValue(Action action, Slot slot, List<NodeView> formerEntries) {
     Action undone = action.undone();
     if (hasValue(action.after(), slot)) {
       return false;
@@ -133,11 +139,17 @@ class SlotPropertiesTest {
                   && listEntryIds(undone.after(), slot).stream()
                       .anyMatch(id -> !listEntryIds(undone.before(), slot).contains(id))));
     }
+    NodeView resized = action.resizedEntry();
     return readValues(action.after()).containsKey(slot)
         && (hasValue(action.before(), slot)
-            || (action.resizedValue() != null
-                && (formerValues.contains(action.resizedValue())
-                    || action.listedRows().contains(slot.row))));
+            || (resized != null
+                && (action.listedRows().contains(slot.row)
+                    || formerEntries.stream()
+                        .anyMatch(
+                            entry ->
+                                entry.id().equals(resized.id())
+                                    || (!entry.text().isEmpty()
+                                        && entry.text().equals(resized.text()))))));
   }
 
   private static List<Id> listEntryIds(Grid grid, Slot slot) {

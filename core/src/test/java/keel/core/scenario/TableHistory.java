@@ -18,6 +18,7 @@ import keel.core.Edit;
 import keel.core.Id;
 import keel.core.InvalidOperationException;
 import keel.core.NodeContent;
+import keel.core.NodeView;
 import keel.core.Operation;
 import keel.core.Position;
 import keel.core.table.Grid;
@@ -31,7 +32,7 @@ final class TableHistory {
    *
    * @param undone the action that it undoes or reverts, or null
    * @param isExplicit false for an undo, revert or restore
-   * @param resizedValue the text of the cell that it resizes, or null
+   * @param resizedEntry the entry that it resizes, or null
    * @param listedRows the targets of the conflicts before it
    * @param seen the earlier actions that its author held
    */
@@ -39,7 +40,7 @@ final class TableHistory {
       Id edit,
       Action undone,
       boolean isExplicit,
-      String resizedValue,
+      NodeView resizedEntry,
       List<Id> listedRows,
       List<Id> seen,
       Grid before,
@@ -59,7 +60,7 @@ final class TableHistory {
   private int valueCount;
 
   /** That of the current step. */
-  private String resizedValue;
+  private NodeView resizedEntry;
 
   TableHistory(long seed) {
     random = new Random(new Random(seed).nextLong());
@@ -77,7 +78,7 @@ final class TableHistory {
   Peer runStep() {
     Peer peer = pickElement(peers);
     peer.clockMillis += 20_000;
-    resizedValue = null;
+    resizedEntry = null;
     if (random.nextInt(4) == 0) {
       Peer source = pickElement(peers);
       peer.receiveEdits(source.log);
@@ -167,7 +168,7 @@ final class TableHistory {
     }
     Id entry = cell.entries().getFirst().id();
     if (choice < 6) {
-      resizedValue = cell.entries().getFirst().text();
+      resizedEntry = cell.entries().getFirst();
       int rowSpan = random.nextInt(1, 4);
       int columnSpan = random.nextInt(1, 3);
       runPlan(
@@ -222,7 +223,7 @@ final class TableHistory {
             command.get(),
             undone,
             isExplicit,
-            resizedValue,
+            resizedEntry,
             listedRows,
             seen,
             before,

@@ -208,7 +208,7 @@ public final class EntryPinner {
         attributes.keySet().stream()
             .filter(name -> name.startsWith(TableAttributes.POSITION + "n"))
             .count();
-    return (originalCount == 0 && !entries.isEmpty())
+    return originalCount == 0
         || entries.size() != originalCount + insertedCount
         || entries.stream().anyMatch(entry -> TableSource.getMoreRows(entry) > 0);
   }
