@@ -81,8 +81,12 @@ public final class AttributeScopes {
   public static boolean isChangedSinceJoin(Node host, Node member, String name) {
     return !coversJoin(listScopes(member, formatDifference(host, member, name)), member)
         && (coversJoin(listScopes(host, name), member)
-            || (ConditionRecords.NAMES.contains(name)
-                && coversJoin(ConditionRecords.listChanges(host), member)));
+            || (ConditionPath.NAMES.contains(name)
+                && ConditionRecord.listRecords(host, ConditionRecord.Kind.CHANGE).stream()
+                    .anyMatch(
+                        change ->
+                            member.getDeleteMarkers().stream()
+                                .anyMatch(join -> change.coversId(join.id())))));
   }
 
   private static boolean coversJoin(List<Entry.CrossingContext> records, Node member) {
@@ -108,7 +112,7 @@ public final class AttributeScopes {
     if (wasJoinedWithValues(first, second, name)) {
       return false;
     }
-    if (ConditionRecords.NAMES.contains(name)
+    if (ConditionPath.NAMES.contains(name)
         && second.isPart()
         && !Joins.wasJoined(nodes, second)
         && listScopes(first, name).stream()
@@ -140,15 +144,7 @@ public final class AttributeScopes {
   /** Returns whether {@code node} may have a change of a condition that a part lacks. */
   static boolean hasConditionScope(Node node) {
     return node.hasKind(EntryKind.CROSSING_CONTEXT)
-        && ConditionRecords.NAMES.stream().anyMatch(name -> !listScopes(node, name).isEmpty());
-  }
-
-  /** Returns the visible parts whose content the author of a condition saw in {@code node}. */
-  public static List<Node> listPartsUnderCondition(NodeSource nodes, Node node) {
-    return ConditionRecords.NAMES.stream()
-        .flatMap(name -> listScopes(node, name).stream())
-        .flatMap(scope -> listUnseenParts(nodes, node, scope).stream())
-        .toList();
+        && ConditionPath.NAMES.stream().anyMatch(name -> !listScopes(node, name).isEmpty());
   }
 
   /**

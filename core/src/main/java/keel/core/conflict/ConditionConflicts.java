@@ -1,251 +1,216 @@
 package keel.core.conflict;
 
-import static keel.core.conflict.ConditionRecords.coversId;
-import static keel.core.conflict.ConditionRecords.getConditions;
-import static keel.core.conflict.ConditionRecords.listChanges;
-import static keel.core.conflict.ConditionRecords.listRecords;
-
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.Set;
 import keel.core.Conflict;
-import keel.core.Id;
-import keel.core.state.Entry;
-import keel.core.state.Entry.CrossingContext;
-import keel.core.state.EntryKind;
-import keel.core.state.KeyRange;
+import keel.core.conflict.ConditionPath.Change;
 import keel.core.state.Node;
 import keel.core.state.NodeSource;
-import keel.core.state.OrderKeys;
 import keel.core.state.PackedIds;
-import keel.core.state.SiteTable;
-import keel.core.tree.Joins;
-import keel.core.tree.Parts;
+import keel.core.table.TableSource;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Finds content that is under other {@linkplain ConditionRecords conditions} than those under which
- * it was inserted, moved or joined, although nobody has seen it under them.
+ * Finds content whose conditions have changed without anyone who saw it. The <i>witnesses</i> of an
+ * {@link Arrival} are its own records and the changes on its path that cover it. It is a conflict
+ * if its latest witnesses saw other conditions than the present ones, and either no witness has
+ * seen one of the other changes on its path, or no change is a witness. An edit without a record
+ * saw no condition.
  */
 public final class ConditionConflicts {
+  /** {@code change} is null if the edit that changed the conditions has no record on the path. */
+  private record Mismatch(Arrival arrival, @Nullable Change change) {
+    long getCause() {
+      return change == null ? PackedIds.NONE : change.record().origin();
+    }
+  }
+
+  /**
+   * {@code depth} is that of the lowest node whose conditions the record has, or -1 if it saw
+   * another path.
+   */
+  private record Witness(ConditionRecord record, int depth, boolean seesPresentConditions) {}
+
   private ConditionConflicts() {}
 
   /**
-   * Returns whether an ancestor of the visible text of {@code members} has a change record that is
-   * concurrent with the position of one. If not, it has no conflict by its ancestors.
+   * Returns true at least if the text of {@code members}, which has {@code path}, is a conflict.
+   * Reads no node but their families.
    */
-  public static boolean hasUnseenChange(NodeSource nodes, List<Node> members) {
-    List<Node> positioned = listPositioned(members);
-    if (positioned.isEmpty()) {
-      return false;
+  public static boolean mayHaveConflict(NodeSource nodes, ConditionPath path, List<Node> members) {
+    return Arrival.listArrivals(nodes, members).stream()
+        .anyMatch(arrival -> !listMismatches(nodes, arrival, path).isEmpty());
+  }
+
+  /** Returns a side for each arrival in the visible text of {@code members}, then each change. */
+  public static List<Conflict.Side> findSides(NodeSource nodes, List<Node> members) {
+    List<Arrival> arrivals = Arrival.listArrivals(nodes, members);
+    boolean hasRecord =
+        !ConditionRecord.listRecords(members.getFirst()).isEmpty()
+            || arrivals.stream().anyMatch(arrival -> !arrival.records().isEmpty());
+    if ((arrivals.isEmpty() && !hasRecord)
+        || !nodes.testConditions(
+            hasRecord,
+            () -> {
+              ConditionPath path = ConditionPath.read(nodes, members);
+              return arrivals.stream()
+                  .anyMatch(each -> !listMismatches(nodes, each, path).isEmpty());
+            })) {
+      return List.of();
     }
-    List<Node> ancestors = ConditionRecords.listAncestors(nodes, members.getFirst());
-    if (positioned.stream().anyMatch(ConditionConflicts::hasArrivedUnderCondition)) {
-      ancestors.addAll(listSplitSources(nodes, ancestors));
-    }
-    return ancestors.stream()
-        .flatMap(ancestor -> listChanges(ancestor).stream())
-        .anyMatch(change -> positioned.stream().anyMatch(node -> isConcurrent(node, change)));
-  }
-
-  /** Returns whether {@code node} was put at its position, and not created with its parent. */
-  public static boolean isPositioned(Node node) {
-    return node.hasKind(EntryKind.SEEN_ORDER)
-        || (node.type.equals("row") // A grid needs no SeenOrder.
-            && (OrderKeys.getSiteIndex(node.placement.key()) != SiteTable.INITIAL_SITE
-                || node.placement.kind() != EntryKind.INITIAL));
-  }
-
-  private static List<Node> listPositioned(List<Node> members) {
-    return members.stream().filter(ConditionConflicts::isPositioned).toList();
-  }
-
-  private static boolean hasArrivedUnderCondition(Node node) {
-    return listRecords(node).stream().anyMatch(record -> ConditionRecords.getHash(record) != 0);
-  }
-
-  /** Returns the nodes in which the author of a condition saw the children of {@code ancestors}. */
-  private static List<Node> listSplitSources(NodeSource nodes, List<Node> ancestors) {
-    List<Node> sources = new ArrayList<>(0);
-    for (Node part : ancestors) {
-      Node source = part;
-      while (source != null && source.childFamily != source.id) {
-        source = Parts.findPreviousMember(nodes, source);
-        if (source != null
-            && !listChanges(source).isEmpty()
-            && AttributeScopes.listPartsUnderCondition(nodes, source).stream()
-                .anyMatch(each -> each.id == part.id)) {
-          sources.add(source);
+    ConditionPath path = ConditionPath.read(nodes, members);
+    LongSet listedCauses = listCausesOfAncestors(nodes, path);
+    List<Conflict.Side> sides = new ArrayList<>();
+    Set<Conflict.Side> changeSides = new LinkedHashSet<>();
+    for (Arrival arrival : arrivals) {
+      List<Mismatch> mismatches = listConflicts(nodes, arrival, path);
+      mismatches.removeIf(mismatch -> listedCauses.contains(mismatch.getCause()));
+      if (!mismatches.isEmpty()) {
+        sides.add(arrival.createSide(nodes.sites));
+      }
+      for (Mismatch mismatch : mismatches) {
+        if (arrival.kind() == Arrival.Kind.POSITION) {
+          listedCauses.add(mismatch.getCause());
+        }
+        if (mismatch.change != null) {
+          changeSides.add(
+              new Conflict.Side(
+                  Conflict.Action.EDIT,
+                  nodes.sites.unpack(mismatch.getCause()),
+                  null,
+                  nodes.sites.unpack(mismatch.change.holder().id)));
         }
       }
     }
-    return sources;
-  }
-
-  /** Returns pairs of sides: the arrival of content, and the change that did not see it. */
-  static List<Conflict.Side> findSides(NodeSource nodes, List<Node> members) {
-    List<Conflict.Side> sides = new ArrayList<>(0);
-    if (nodes.testUnrecorded(() -> hasUnseenChange(nodes, members))) {
-      listPositioned(members)
-          .forEach(node -> addArrivalSides(nodes, members.getFirst(), node, sides));
-    }
-    if (members.size() > 1) {
-      addJoinSides(nodes, members, sides);
-    }
-    TypingConditions.addSides(nodes, members.getFirst(), sides);
+    sides.addAll(changeSides);
     return sides;
   }
 
-  private static boolean isConcurrent(Node node, CrossingContext change) {
-    return !coversAll(change, listArrivalIds(node))
-        && listCurrentRecords(node).stream().noneMatch(record -> coversId(record, change.id()));
-  }
-
-  /** Returns the records of {@code node} whose authors saw its present position. */
-  private static List<CrossingContext> listCurrentRecords(Node node) {
-    LongList arrivalIds = listArrivalIds(node);
-    return listRecords(node).stream()
-        .filter(
-            record ->
-                arrivalIds
-                    .longStream()
-                    .allMatch(
-                        id ->
-                            PackedIds.getSiteIndex(id) == PackedIds.getSiteIndex(record.id())
-                                ? id < record.id()
-                                : coversId(record, id)))
-        .toList();
-  }
-
-  /** A part has arrived with the node from which it was split. */
-  public static LongList listArrivalIds(Node node) {
-    LongList ids = new LongArrayList(1);
-    ids.add(
-        node.isPart() && node.placement.kind() == EntryKind.INITIAL
-            ? node.getFamily(node.getSplitKind())
-            : node.placement.id());
-    for (Entry.UndoMarker undo : node.<Entry.UndoMarker>getList(EntryKind.UNDO)) {
-      if (undo.node() == node.id) {
-        ids.add(undo.id());
+  /** A subtree that has arrived as a whole is listed once for each change, at its root. */
+  private static LongSet listCausesOfAncestors(NodeSource nodes, ConditionPath path) {
+    LongSet causes = new LongOpenHashSet(0);
+    for (ConditionPath step = path.parent; step != null; step = step.parent) {
+      if (Arrival.isPositioned(step.node)) {
+        listConflicts(nodes, Arrival.ofPosition(nodes, step.node), step)
+            .forEach(mismatch -> causes.add(mismatch.getCause()));
       }
     }
-    return ids;
+    return causes;
   }
 
-  private static boolean coversAll(CrossingContext record, LongList ids) {
-    return ids.longStream().allMatch(id -> coversId(record, id));
+  private static List<Mismatch> listConflicts(
+      NodeSource nodes, Arrival arrival, ConditionPath path) {
+    List<Mismatch> mismatches = listMismatches(nodes, arrival, path);
+    if (arrival.kind() != Arrival.Kind.WORDS) {
+      Node node = arrival.node();
+      // A column command inserts an empty entry into each row.
+      mismatches.removeIf(
+          mismatch ->
+              (TableSource.isEntry(node.type)
+                      && node.getChildCount() == 0
+                      && !OrderDetector.hasContent(nodes, node))
+                  || (mismatch.change != null
+                      && new SeenPositions(nodes, mismatch.change).wasInside(node)));
+    }
+    return mismatches;
   }
 
-  private static void addArrivalSides(
-      NodeSource nodes, Node host, Node node, List<Conflict.Side> sides) {
-    List<Node> ancestors = ConditionRecords.listAncestors(nodes, host);
-    int hash = ConditionRecords.hashConditions(ancestors);
-    List<CrossingContext> own = listCurrentRecords(node);
-    if (own.isEmpty()
-        ? hash == 0
-        : own.stream().allMatch(record -> ConditionRecords.getHash(record) == hash)) {
-      return;
+  /** Treats a node that has only moved within the subtree of a change as new to that. */
+  private static List<Mismatch> listMismatches(
+      NodeSource nodes, Arrival arrival, ConditionPath path) {
+    List<Mismatch> mismatches = new ArrayList<>(0);
+    if (path.changes.isEmpty() && arrival.records().isEmpty()) {
+      return mismatches;
     }
-    LongList arrivalIds = listArrivalIds(node);
-    List<CrossingContext> observers =
-        Stream.concat(Stream.of(host), ancestors.stream())
-            .flatMap(ancestor -> listChanges(ancestor).stream())
-            .filter(change -> coversAll(change, arrivalIds))
-            .toList();
-    if (observers.isEmpty() && hasArrivedUnderCondition(node)) {
-      ancestors.addAll(listSplitSources(nodes, ancestors));
+    // The conditions of a node apply wherever it is put.
+    boolean isPosition = arrival.kind() == Arrival.Kind.POSITION;
+    int depth = isPosition ? path.depth - 1 : path.depth;
+    int hash = isPosition ? path.getParentHash() : path.hash;
+    List<Witness> witnesses = new ArrayList<>();
+    for (ConditionRecord record : arrival.records()) {
+      witnesses.add(
+          new Witness(record, depth, hash == (isPosition ? record.parentHash() : record.hash())));
     }
-    for (Node ancestor : ancestors) {
-      for (CrossingContext change : listChanges(ancestor)) {
-        if (isConcurrent(node, change)
-            && observers.stream().noneMatch(observer -> coversId(observer, change.id()))
-            && !wasSeenInside(nodes, node, ancestor, change)) {
-          long id = arrivalIds.getLong(arrivalIds.size() - 1);
-          addSides(
-              nodes,
-              arrivalIds.size() == 1 && node.placement.kind() == EntryKind.INITIAL
-                  ? Conflict.Action.INSERT
-                  : Conflict.Action.MOVE,
-              id,
-              node,
-              ancestor,
-              change,
-              sides);
-        }
-      }
-    }
-  }
-
-  /** Returns whether {@code node} has only moved within {@code ancestor} since {@code change}. */
-  private static boolean wasSeenInside(
-      NodeSource nodes, Node node, Node ancestor, CrossingContext change) {
-    Entry.Placement seen =
-        Arrays.stream(node.getEffectiveEntries())
-            .takeWhile(Entry.Placement.class::isInstance)
-            .map(Entry.Placement.class::cast)
-            .filter(placement -> coversId(change, placement.id()))
-            .findFirst()
-            .orElse(null);
-    if (seen == null || seen.id() == node.placement.id()) {
-      return false;
-    }
-    Node family = nodes.findVisibleNode(Joins.findHost(nodes, seen.family()));
-    Node parent =
-        family == null || family.id != seen.family()
-            ? family
-            : nodes.findVisibleNode(
-                KeyRange.findOwner(family, EntryKind.CHILD_BOUNDARY, seen.key(), nodes.sites));
-    return parent != null && nodes.isAncestorOrSelf(ancestor, parent);
-  }
-
-  /** A joined text has the conditions of its host, which is the first of {@code members}. */
-  private static void addJoinSides(
-      NodeSource nodes, List<Node> members, List<Conflict.Side> sides) {
-    Node host = members.getFirst();
-    List<CrossingContext> records =
-        members.stream().flatMap(member -> listChanges(member).stream()).toList();
-    for (Node member : records.isEmpty() ? List.<Node>of() : members.subList(1, members.size())) {
-      if (getConditions(member).equals(getConditions(host))) {
+    List<Change> otherChanges = new ArrayList<>(0);
+    for (Change change : path.changes) {
+      int changeDepth = change.path().depth;
+      if (changeDepth > depth) {
         continue;
       }
-      List<Entry.DeleteMarker> markers = member.getDeleteMarkers();
-      for (Node changed : List.of(host, member)) {
-        for (CrossingContext change : listChanges(changed)) {
-          if (records.stream()
-              .filter(record -> coversId(record, change.id()))
-              .noneMatch(
-                  record -> markers.stream().anyMatch(join -> coversId(record, join.id())))) {
-            addSides(
-                nodes,
-                Conflict.Action.JOIN,
-                markers.getFirst().id(),
-                member,
-                changed,
-                change,
-                sides);
-          }
-        }
+      if (arrival.isCoveredBy(change.record())) {
+        boolean isPresent = change.record().hash() == change.path().hash;
+        int seenDepth = hasSeenPath(nodes, change, arrival, path) ? changeDepth : -1;
+        witnesses.add(new Witness(change.record(), seenDepth, isPresent));
+      } else {
+        otherChanges.add(change);
       }
     }
+    for (Change change : otherChanges) {
+      if (witnesses.stream().noneMatch(witness -> witness.record.coversRecord(change.record()))
+          && (arrival.kind() == Arrival.Kind.JOIN && change.holder().id == arrival.node().id
+              ? hasLostConditions(change.holder(), path)
+              : hasOtherConditions(witnesses, change.path().depth, hash))) {
+        mismatches.add(new Mismatch(arrival, change));
+      }
+    }
+    if (mismatches.isEmpty()
+        && !witnesses.isEmpty()
+        && witnesses.size() == arrival.records().size()
+        && hasOtherConditions(witnesses, 0, hash)) {
+      mismatches.add(new Mismatch(arrival, null));
+    }
+    return mismatches;
   }
 
-  static void addSides(
-      NodeSource nodes,
-      Conflict.Action action,
-      long arrivalId,
-      Node content,
-      Node changed,
-      CrossingContext change,
-      List<Conflict.Side> sides) {
-    Id entry = nodes.sites.unpack(arrivalId);
-    sides.add(new Conflict.Side(action, entry, null, nodes.sites.unpack(content.id)));
-    sides.add(
-        new Conflict.Side(
-            Conflict.Action.EDIT,
-            nodes.sites.unpack(change.id()),
-            null,
-            nodes.sites.unpack(changed.id)));
+  /** Returns false if a position between the two is concurrent with {@code change}. */
+  private static boolean hasSeenPath(
+      NodeSource nodes, Change change, Arrival arrival, ConditionPath path) {
+    List<Node> carriers = new ArrayList<>();
+    if (arrival.node().id != path.node.id) {
+      carriers.add(arrival.node());
+    }
+    for (ConditionPath step = path;
+        step != null && step.depth > change.path().depth;
+        step = step.parent) {
+      carriers.add(step.node);
+    }
+    return carriers.stream()
+        .map(carrier -> Arrival.ofPosition(nodes, carrier))
+        .allMatch(
+            position ->
+                position.isCoveredBy(change.record())
+                    || position.records().stream()
+                        .anyMatch(record -> record.coversRecord(change.record())));
+  }
+
+  /** A joined text has the conditions of its host, so a change of {@code member} has no effect. */
+  private static boolean hasLostConditions(Node member, ConditionPath path) {
+    return !ConditionPath.getConditions(member).equals(ConditionPath.getConditions(path.node));
+  }
+
+  /**
+   * Compares the present conditions, which have {@code hash}, with those that the latest witnesses
+   * saw. One above {@code minDepth} says nothing about the conditions at that depth.
+   */
+  private static boolean hasOtherConditions(List<Witness> witnesses, int minDepth, int hash) {
+    List<Witness> deep = witnesses.stream().filter(each -> each.depth >= minDepth).toList();
+    return deep.isEmpty()
+        ? hash != 0
+        : deep.stream()
+            .anyMatch(
+                witness ->
+                    !witness.seesPresentConditions
+                        && deep.stream().noneMatch(other -> supersedes(other, witness)));
+  }
+
+  private static boolean supersedes(Witness later, Witness earlier) {
+    return later.record.kind() == ConditionRecord.Kind.CHANGE
+        && (earlier.record.kind() != ConditionRecord.Kind.CHANGE
+            || (later.record.origin() != earlier.record.origin()
+                && later.record.coversRecord(earlier.record)));
   }
 }

@@ -68,7 +68,7 @@ public final class ConflictFinder {
       tree.addLateEditConflict(finder.isJoined);
       if (AttributeScopes.hasConditionScope(node)
           && nodes.getRules().compareTo(MergeRules.FORMAT_5) >= 0) {
-        finder.addScopeConflicts(ConditionRecords.NAMES::contains);
+        finder.addScopeConflicts(ConditionPath.NAMES::contains);
       }
     } else if (node.state == NodeState.LIVE) {
       tree.addMoveAgainstDeleteConflict();
@@ -83,7 +83,7 @@ public final class ConflictFinder {
       if (!conditionSides.isEmpty()) {
         finder.addConflict(
             Conflict.Kind.CONCURRENT_CONDITION,
-            ConditionRecords.NAMES.getFirst(),
+            ConditionPath.NAMES.getFirst(),
             0,
             0,
             conditionSides,
@@ -162,7 +162,8 @@ public final class ConflictFinder {
 
   /**
    * Returns true at least if a conflict names {@code node}, a member of its text family, or one of
-   * its children for being under a retained node. Reads no other node.
+   * its children for being under a retained node. Reads no other node, so it misses a node that has
+   * only a conflict of conditions, and no record of them.
    */
   public static boolean mayHaveConflict(Node node, SiteTable sites) {
     if (node.state == NodeState.RETAINED
@@ -171,8 +172,7 @@ public final class ConflictFinder {
         || node.hasKind(EntryKind.CHILD_BOUNDARY)
         || node.hasKind(EntryKind.SPLIT)
         || (node.state.isVisible()
-            && (ConditionConflicts.isPositioned(node)
-                || !ConditionRecords.listChanges(node).isEmpty()))
+            && (node.hasKind(EntryKind.SEEN_ORDER) || !ConditionRecord.listRecords(node).isEmpty()))
         || node.<Entry.Crossing>getList(EntryKind.CROSSING).stream()
             .anyMatch(crossing -> crossing.cause() != Entry.Crossing.Cause.DEPARTURE)
         || node.hasDerivedText()

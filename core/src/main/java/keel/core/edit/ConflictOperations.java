@@ -8,6 +8,7 @@ import keel.core.Id;
 import keel.core.InvalidOperationException;
 import keel.core.Mark;
 import keel.core.Operation;
+import keel.core.conflict.ConditionRecord;
 import keel.core.conflict.ConflictFinder;
 import keel.core.edit.context.Arguments;
 import keel.core.edit.context.EditContext;
@@ -148,6 +149,9 @@ record ConflictOperations(
     for (Entry.Dismissal other : node.<Entry.Dismissal>getList(EntryKind.DISMISSAL)) {
       if (other.fingerprint() == fingerprint) {
         edit.removeEntry(node.id, other.id());
+        ConditionRecord.listRecords(node).stream()
+            .filter(witness -> witness.origin() == other.id())
+            .forEach(witness -> edit.removeEntry(node.id, witness.id()));
       }
     }
     Entry.Dismissal dismissal = new Entry.Dismissal(edit.createId(), fingerprint);

@@ -13,7 +13,7 @@ import keel.core.Mark;
 import keel.core.NodeState;
 import keel.core.Operation;
 import keel.core.Position;
-import keel.core.conflict.ConditionRecords;
+import keel.core.conflict.ConditionPath;
 import keel.core.paragraph.NodeText;
 import keel.core.state.Boundaries;
 import keel.core.state.Entry;
@@ -71,8 +71,8 @@ record TextReversion(NodeSource nodes, Node node, NodeVersion earlier, List<Oper
               : List.of();
       if (index > 0
           && (joined.isEmpty()
-              || !ConditionRecords.getConditions(piece.host)
-                  .equals(ConditionRecords.getConditions(node)))) {
+              || !ConditionPath.getConditions(piece.host)
+                  .equals(ConditionPath.getConditions(node)))) {
         break; // Someone has given that text another position or other hulls, with which it stays.
       }
       NodeText shown = NodeText.of(nodes, piece.host);

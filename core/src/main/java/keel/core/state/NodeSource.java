@@ -249,8 +249,13 @@ public abstract class NodeSource {
     return node.placement.family() == PackedIds.NONE ? null : getOwner(node.placement);
   }
 
-  /** Runs {@code test}, which the conflict index repeats by itself when an ancestor changes. */
-  public boolean testUnrecorded(BooleanSupplier test) {
+  /**
+   * Runs {@code test}, which reads only the positions, conditions and condition records of the
+   * nodes that it finds.
+   *
+   * @param isRecorded false if the conflict index finds the changes of those by itself
+   */
+  public boolean testConditions(boolean isRecorded, BooleanSupplier test) {
     return test.getAsBoolean();
   }
 

@@ -3,76 +3,104 @@ package keel.core.view;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.LongConsumer;
-import keel.core.conflict.AttributeScopes;
 import keel.core.conflict.ConditionConflicts;
-import keel.core.conflict.ConditionRecords;
-import keel.core.state.KeyRange;
+import keel.core.conflict.ConditionPath;
+import keel.core.conflict.ConditionRecord;
+import keel.core.state.EntryKind;
 import keel.core.state.Node;
 import keel.core.state.NodeSource;
-import keel.core.tree.ChildLists;
 import keel.core.tree.Joins;
 
 /**
- * Finds the nodes to which the change of an ancestor may have given a conflict of conditions. A
- * search records no read of ancestors for that, or each change of a chapter would repeat the
- * searches of all its nodes, also in a manual without conditions.
+ * Finds the nodes of one state that may have a conflict of conditions although they have no record
+ * of one. Such a node lies under a change record. It may have no search, and a search records no
+ * read of its ancestors, so a manual without conditions keeps nothing for them.
  */
 final class ConditionCandidates {
+  private record Visit(long id, ConditionPath parentPath) {}
 
   private final LongSet visitedIds = new LongOpenHashSet(0);
+
+  // The examined parents without parts, by whether they are under a change.
+  private final LongSet changedParentIds = new LongOpenHashSet(0);
+  private final LongSet unchangedParentIds = new LongOpenHashSet(0);
+
   private ReadRecorder nodes;
 
   ConditionCandidates(NodeSource source) {
-
     nodes = new ReadRecorder(source);
   }
 
-  /** {@code changes} are as in a {@link ChangeLog}, and ascend. */
-  void forEachCandidate(long[] changes, LongConsumer candidates) {
-    for (long id : Arrays.stream(changes).filter(change -> change >= 0).toArray()) {
-      nodes = nodes.createSuccessor();
-      Node node = nodes.findFetchedNode(id);
-      if (node != null && node.isUndonePart()) {
-        Node family = nodes.findFetchedNode(node.getFamily(node.getSplitKind()));
-        node =
-            family == null
-                ? null
-                : nodes.findVisibleNode(
-                    KeyRange.findOwner(
-                        family, node.getSplitKind(), node.getBoundaryKey(), nodes.sites));
-      }
-      if (node != null && !ConditionRecords.listChanges(node).isEmpty()) {
-        for (Node part : AttributeScopes.listPartsUnderCondition(nodes, node)) {
-          addDescendants(part, candidates);
+  /** Returns whether {@code node} is visible, and it or an ancestor has a change record. */
+  boolean isUnderChange(Node node) {
+    nodes = nodes.createSuccessor();
+    LongArrayList familyIds = new LongArrayList(0);
+    Node step = node.state.isVisible() ? node : null;
+    boolean hasChange = false;
+    while (step != null) {
+      long family = step.placement.family();
+      hasChange = !ConditionRecord.listRecords(step, ConditionRecord.Kind.CHANGE).isEmpty();
+      hasChange |= changedParentIds.contains(family);
+      if (hasChange || unchangedParentIds.contains(family)) {
+        step = null;
+      } else {
+        step = nodes.getParent(step);
+        if (step != null && step.id == family && !step.hasKind(EntryKind.CHILD_BOUNDARY)) {
+          familyIds.add(family);
         }
       }
-      if (node != null
-          && node.state.isVisible()
-          && node.getChildCount() > 0
-          && isUnderChange(node)) {
-        addDescendants(node, candidates);
+    }
+    (hasChange ? changedParentIds : unchangedParentIds).addAll(familyIds);
+    return hasChange;
+  }
+
+  /** Reports the candidates in the subtrees of {@code family} and of its parts. */
+  void forEachCandidate(Node family, LongConsumer candidates) {
+    if (family.getChildCount() > 0) {
+      walkSubtree(family.id, candidates);
+    }
+    family
+        .getBoundaries(EntryKind.CHILD_BOUNDARY)
+        .forEach(boundary -> walkSubtree(boundary.member(), candidates));
+  }
+
+  private void walkSubtree(long rootId, LongConsumer candidates) {
+    Node root = nodes.findVisibleNode(rootId);
+    if (root == null
+        || root.getChildCount() == 0
+        || !isUnderChange(root)
+        || !visitedIds.add(rootId)) {
+      return;
+    }
+    List<Visit> stack = new ArrayList<>();
+    pushChildren(root, ConditionPath.read(nodes, List.of(root)), stack);
+    while (!stack.isEmpty()) {
+      nodes = nodes.createSuccessor();
+      Visit visit = stack.removeLast();
+      Node node = nodes.findVisibleNode(visit.id);
+      if (node == null) {
+        continue;
+      }
+      List<Node> members = Joins.listMembers(nodes, node);
+      ConditionPath path = new ConditionPath(visit.parentPath, members);
+      if (ConditionConflicts.mayHaveConflict(nodes, path, members)) {
+        candidates.accept(node.id);
+      }
+      if (node.getChildCount() > 0 && visitedIds.add(node.id)) {
+        pushChildren(
+            node,
+            members.size() == 1 ? path : new ConditionPath(visit.parentPath, List.of(node)),
+            stack);
       }
     }
   }
 
-  private boolean isUnderChange(Node node) {
-    return !ConditionRecords.listChanges(node).isEmpty()
-        || ConditionRecords.listAncestors(nodes, node).stream()
-            .anyMatch(ancestor -> !ConditionRecords.listChanges(ancestor).isEmpty());
-  }
-
-  private void addDescendants(Node root, LongConsumer candidates) {
-    for (LongArrayList stack = LongArrayList.of(root.id); !stack.isEmpty(); ) {
-      nodes = nodes.createSuccessor();
-      Node node = nodes.findVisibleNode(stack.popLong());
-      if (node != null && visitedIds.add(node.id)) {
-        if (ConditionConflicts.hasUnseenChange(nodes, Joins.listMembers(nodes, node))) {
-          candidates.accept(node.id);
-        }
-        ChildLists.pushChildren(node, stack);
-      }
+  private static void pushChildren(Node node, ConditionPath path, List<Visit> stack) {
+    for (int index = node.getChildCount() - 1; index >= 0; index--) {
+      stack.add(new Visit(node.getChild(index), path));
     }
   }
 }

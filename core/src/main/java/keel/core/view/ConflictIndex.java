@@ -48,6 +48,9 @@ public final class ConflictIndex {
   /** The next search is last. */
   private final LongArrayList orderedIds = new LongArrayList(0);
 
+  /** The due searches that also look for {@link ConditionCandidates} in their subtrees. */
+  private final LongOpenHashSet subtreeSearchIds = new LongOpenHashSet(0);
+
   private int conflictCount;
 
   /** The searches since the index was created, decoded or encoded. */
@@ -63,7 +66,7 @@ public final class ConflictIndex {
   ConflictIndex(StateView view) {
     readers = new ReaderIndex(new byte[0]);
     for (long id : view.findIndexed(RecordIndex.MAY_HAVE_CONFLICT)) {
-      addPendingSearch(id);
+      addSubtreeSearch(id);
     }
   }
 
@@ -133,13 +136,14 @@ public final class ConflictIndex {
       if (!NodeAspects.isChildList(change)) {
         changedIds.add(NodeAspects.getNodeId(change));
       }
-      readers.takeSearches(change, this::addPendingSearch);
+      if (NodeAspects.isConditions(change)) {
+        subtreeSearchIds.add(NodeAspects.getNodeId(change));
+        readers.takeSearches(change, this::addSubtreeSearch);
+      } else {
+        readers.takeSearches(change, this::addPendingSearch);
+      }
     }
     changedIds.forEach(this::addPendingSearch);
-    new ConditionCandidates(nodes)
-        .forEachCandidate(
-            SortedIds.sortDistinct(changedIds.elements(), changedIds.size()),
-            this::addPendingSearch);
   }
 
   /**
@@ -148,19 +152,22 @@ public final class ConflictIndex {
    */
   void runSearches(NodeSource source) {
     ReadRecorder nodes = new ReadRecorder(source);
+    ConditionCandidates conditions = new ConditionCandidates(source);
     while (!pendingIds.isEmpty()) {
       WorkScope.checkCancellation();
       if (orderedIds.isEmpty()) {
-        orderSearches(source);
+        orderSearches(source, conditions);
       } else if (pendingIds.remove(orderedIds.topLong())) {
         ReadRecorder recorder = nodes.createSuccessor();
         nodes = recorder;
-        WorkScope.runUnlimited(() -> runSearch(recorder, source, orderedIds.popLong()));
+        WorkScope.runUnlimited(() -> runSearch(recorder, source, conditions, orderedIds.popLong()));
       } else {
         orderedIds.popLong();
       }
     }
     pendingIds.trim();
+    subtreeSearchIds.clear();
+    subtreeSearchIds.trim();
     unorderedIds = new LongArrayList(0);
     orderedIds.clear();
     orderedIds.trim();
@@ -204,8 +211,14 @@ public final class ConflictIndex {
     }
   }
 
-  /** Both sources have the same state. */
-  private void runSearch(ReadRecorder nodes, NodeSource source, long id) {
+  private void addSubtreeSearch(long id) {
+    subtreeSearchIds.add(id);
+    addPendingSearch(id);
+  }
+
+  /** All sources have the same state. */
+  private void runSearch(
+      ReadRecorder nodes, NodeSource source, ConditionCandidates conditions, long id) {
     unstoredSearchCount++;
     LongSet former = new LongOpenHashSet(results.removeKey(id));
     former.add(id);
@@ -214,6 +227,8 @@ public final class ConflictIndex {
     Node node = nodes.findFetchedNode(id); // A state that is older than the index may lack it.
     if (node != null && ConflictFinder.mayHaveConflict(node, nodes.sites)) {
       StateView.addConflictCandidates(nodes, node, candidates);
+    } else if (node != null && conditions.isUnderChange(node)) {
+      candidates.add(id);
     }
     if (node != null && Joins.hasJoinInFamily(nodes, node)) {
       for (Node member : listConnectedMembers(nodes, node)) {
@@ -234,6 +249,12 @@ public final class ConflictIndex {
       }
     }
     readers.addSearch(id, nodes.listReads());
+    for (long covered : coveredIds) {
+      Node root = subtreeSearchIds.remove(covered) ? nodes.findFetchedNode(covered) : null;
+      if (root != null) {
+        conditions.forEachCandidate(root, this::addPendingSearch);
+      }
+    }
     for (long other : former.toLongArray()) {
       // If it still has a conflict, another search leads to it.
       if (!candidates.contains(other) && conflictsById.containsKey(other)) {
@@ -250,7 +271,7 @@ public final class ConflictIndex {
    * Omits the nodes whose search has found nothing, and will find nothing. A cancellation changes
    * no field.
    */
-  private void orderSearches(NodeSource nodes) {
+  private void orderSearches(NodeSource nodes, ConditionCandidates conditions) {
     long[] ids = SortedIds.sortDistinct(unorderedIds.toLongArray(), unorderedIds.size());
     if (ids.length >= MIN_ORDERED_COUNT) {
       SearchOrder order = new SearchOrder(nodes);
@@ -264,7 +285,8 @@ public final class ConflictIndex {
             || node.textFamily != id
             || Joins.hasJoinInFamily(nodes, node)
             || conflictsById.containsKey(id)
-            || !results.getValues(id).isEmpty()) {
+            || !results.getValues(id).isEmpty()
+            || conditions.isUnderChange(node)) {
           order.addNode(node);
         } else {
           omittedIds.add(id);

@@ -7,11 +7,13 @@ import keel.core.state.Node;
 
 /**
  * Names the part of a node that a search reads or an edit changes, as one number: the packed id for
- * the node as a whole, its complement for the child list, and the id with a flag for the crossings
- * or the annotations. Most searches read their ancestors only for their position, so the title of a
- * chapter or a move within it does not concern them.
+ * the node as a whole, its complement for the child list, and the id with a flag for the crossings,
+ * the annotations, or all on which the conditions of its subtree depend. Most searches read their
+ * ancestors only for their position, so the title of a chapter or a move within it does not concern
+ * them.
  */
 final class NodeAspects {
+  private static final long CONDITIONS_FLAG = 1L << 60;
   private static final long CROSSINGS_FLAG = 1L << 61;
   private static final long ANNOTATIONS_FLAG = 1L << 62;
 
@@ -26,10 +28,25 @@ final class NodeAspects {
           | EntryKind.RELEASE.getMask()
           | EntryKind.STATEMENT.getMask();
 
+  private static final long CONDITION_MASK =
+      EntryKind.ATTRIBUTE.getMask()
+          | EntryKind.RETRACTION.getMask()
+          | EntryKind.UNDO.getMask()
+          | EntryKind.CHILD_BOUNDARY.getMask()
+          | EntryKind.CROSSING_CONTEXT.getMask();
+
   private NodeAspects() {}
 
+  static long getConditions(long id) {
+    return id | CONDITIONS_FLAG;
+  }
+
+  static boolean isConditions(long aspect) {
+    return aspect >= 0 && (aspect & CONDITIONS_FLAG) != 0;
+  }
+
   static long getNodeId(long aspect) {
-    return aspect < 0 ? ~aspect : aspect & ~(CROSSINGS_FLAG | ANNOTATIONS_FLAG);
+    return aspect < 0 ? ~aspect : aspect & ~(CONDITIONS_FLAG | CROSSINGS_FLAG | ANNOTATIONS_FLAG);
   }
 
   static boolean isChildList(long aspect) {
@@ -52,11 +69,11 @@ final class NodeAspects {
 
   /** Reports at least the aspects in which the two differ, or the whole node. */
   static void forEachChange(Node before, Node after, LongConsumer consumer) {
-    long kindMask =
-        hasEqualFields(before, after)
-            ? findChangedKinds(before.getEntries(), after.getEntries())
-            : -1;
-    if ((kindMask & ~(CROSSING_MASK | ANNOTATION_MASK)) != 0) {
+    long kindMask = findChangedKinds(before.getEntries(), after.getEntries());
+    if ((kindMask & CONDITION_MASK) != 0 || !hasEqualPosition(before, after)) {
+      consumer.accept(getConditions(after.id));
+    }
+    if (!hasEqualFields(before, after) || (kindMask & ~(CROSSING_MASK | ANNOTATION_MASK)) != 0) {
       consumer.accept(after.id);
       return;
     }
@@ -71,6 +88,13 @@ final class NodeAspects {
     if ((kindMask & ANNOTATION_MASK) != 0) {
       consumer.accept(id | ANNOTATIONS_FLAG);
     }
+  }
+
+  private static boolean hasEqualPosition(Node before, Node after) {
+    return before.placement.id() == after.placement.id()
+        && before.placement.hasSamePosition(after.placement)
+        && before.state == after.state
+        && before.getInheritedEntries().equals(after.getInheritedEntries());
   }
 
   @SuppressWarnings("ReferenceEquality") // A text is immutable, and equals would read all of it.

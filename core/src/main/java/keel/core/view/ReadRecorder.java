@@ -2,7 +2,9 @@ package keel.core.view;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import keel.core.state.Node;
@@ -22,7 +24,10 @@ final class ReadRecorder extends NodeSource {
   private final Long2ObjectLinkedOpenHashMap<Node> cache;
 
   private final Set<Node> readNodes = new HashSet<>();
-  private boolean isRecording = true;
+  private final LongArrayList conditionReads = new LongArrayList(0);
+
+  /** During {@link #testConditions}, the nodes that it has found, with their masks before that. */
+  private @Nullable Map<Node, Long> formerMasks;
 
   ReadRecorder(NodeSource source) {
     this(source, new Long2ObjectLinkedOpenHashMap<>());
@@ -52,19 +57,26 @@ final class ReadRecorder extends NodeSource {
       }
       cache.put(id, node);
     }
-    if (isRecording && readNodes.add(node)) {
+    if (formerMasks != null) {
+      formerMasks.putIfAbsent(node, node.readKindMask);
+    } else if (readNodes.add(node)) {
       NodeAspects.clearReads(node);
     }
     return node;
   }
 
   @Override
-  public boolean testUnrecorded(BooleanSupplier test) {
-    isRecording = false;
+  public boolean testConditions(boolean isRecorded, BooleanSupplier test) {
+    Map<Node, Long> masks = new HashMap<>();
+    formerMasks = masks;
     try {
       return test.getAsBoolean();
     } finally {
-      isRecording = true;
+      formerMasks = null;
+      masks.forEach((node, mask) -> node.readKindMask = mask);
+      if (isRecorded) {
+        masks.keySet().forEach(node -> conditionReads.add(NodeAspects.getConditions(node.id)));
+      }
     }
   }
 
@@ -72,6 +84,7 @@ final class ReadRecorder extends NodeSource {
   long[] listReads() {
     LongArrayList reads = new LongArrayList(readNodes.size());
     readNodes.forEach(node -> NodeAspects.forEachRead(node, reads::add));
+    conditionReads.longStream().distinct().forEach(reads::add);
     return reads.toLongArray();
   }
 }

@@ -18,14 +18,11 @@ import keel.core.intention.Action.Kind;
  * The tree commands, with conditions, labels and reverts of those. Each value is unique. The
  * conditions of a word change only by an author who has that word, or with a conflict.
  */
-final class ConditionWorkload extends StructureWorkload {
+class ConditionWorkload extends StructureWorkload {
   private static final String NAME = "condition";
 
   /** Lacks the authors of an isolated undo, as a restored mark keeps a split that is undone. */
   private final List<Author> authors = new ArrayList<>();
-
-  /** Each has a revert, and the action that it reverts. */
-  private final List<List<Action>> reverts = new ArrayList<>();
 
   @Override
   void addAuthor(Author author) {
@@ -53,12 +50,7 @@ final class ConditionWorkload extends StructureWorkload {
           "for " + value,
           new Operation.SetAttribute(node.id(), NAME, value));
     } else if (command == 4 && !changes.isEmpty() && authors.contains(author)) {
-      Action reverted = pickElement(changes, random);
-      int actionCount = history.actions.size();
-      history.revertAction(author, reverted);
-      if (history.actions.size() > actionCount) {
-        reverts.add(List.of(history.actions.getLast(), reverted));
-      }
+      history.revertAction(author, pickElement(changes, random));
     } else {
       int actionCount = history.actions.size();
       super.editRandomly(author, random);
@@ -80,10 +72,31 @@ final class ConditionWorkload extends StructureWorkload {
   @Override
   void checkView(View view) {
     super.checkView(view);
+    checkConditions(view);
+  }
+
+  /** Counts the conflicts of conditions, and those in which each word keeps the rules. */
+  @Override
+  void checkResult(View view) {
+    List<Action> actions = history.listActions(view);
+    for (Conflict conflict : view.conflicts) {
+      if (conflict.kind() == Conflict.Kind.CONCURRENT_CONDITION) {
+        history.addCount("condition conflicts", 1);
+        if (view.words.stream()
+            .filter(word -> view.getWordPath(word).contains(conflict.node()))
+            .allMatch(word -> findViolation(view, actions, word) == null)) {
+          history.addCount("condition conflicts that no word needs", 1);
+        }
+      }
+    }
+  }
+
+  final void checkConditions(View view) {
     List<Action> actions = history.listActions(view);
     for (String word : view.words) {
-      if (view.isLiveWord(word) && !isListed(view, word)) {
-        checkWord(view, actions, word);
+      Violation violation = view.isLiveWord(word) ? findViolation(view, actions, word) : null;
+      if (violation != null && !isListed(view, word)) {
+        throw violation;
       }
     }
   }
@@ -99,39 +112,76 @@ final class ConditionWorkload extends StructureWorkload {
     }
   }
 
-  private void checkWord(View view, List<Action> actions, String word) {
+  private static Violation findViolation(View view, List<Action> actions, String word) {
     Set<String> present = readConditions(view, word);
     Set<String> seen = new HashSet<>();
-    actions.forEach(action -> seen.addAll(readConditions(action.after(), word)));
+    actions.stream()
+        .filter(action -> choosesConditions(action, word))
+        .forEach(action -> seen.addAll(readConditions(action.after(), word)));
     if (!seen.containsAll(present)) {
-      throw new Violation("unseen condition", word + " " + present);
+      return new Violation("unseen condition", word + " " + present);
     }
     for (Action action : actions) {
       Set<String> added = readConditions(action.after(), word);
       added.removeAll(readConditions(action.before(), word));
       added.removeAll(present);
-      if (action.getOriginal().kind() != Kind.RELABEL
+      if ((action.getOriginal().kind() != Kind.RELABEL || leavesMarkedNode(actions, action, word))
           && action.before().showsWord(word)
           && present.equals(readConditions(action.before(), word))) {
         continue; // The word has the conditions that it had without this action.
       }
       for (String value : added) {
-        if (actions.stream()
-            .noneMatch(other -> removesCondition(actions, other, action, word, value))) {
-          throw new Violation("lost condition", word + " " + value);
+        if (actions.stream().noneMatch(other -> removesCondition(other, action, word, value))) {
+          return new Violation("lost condition", word + " " + value);
         }
       }
     }
+    return null;
+  }
+
+  /** Returns whether a concurrent move takes a node with {@code word} out of {@code mark}'s. */
+  private static boolean leavesMarkedNode(List<Action> actions, Action mark, String word) {
+    List<Id> path = mark.after().getWordPath(word);
+    return actions.stream()
+        .filter(move -> !mark.after().contains(move) && !move.after().contains(mark))
+        .anyMatch(
+            move ->
+                move.moved().stream()
+                    .anyMatch(
+                        node ->
+                            path.contains(node)
+                                && path.indexOf(node) < path.indexOf(mark.node())
+                                && !move.after().getPath(node).contains(mark.node())));
+  }
+
+  /** Returns whether {@code action} has written, restored, marked or moved {@code word}. */
+  private static boolean choosesConditions(Action action, String word) {
+    Kind kind = action.getOriginal().kind();
+    if (!action.after().showsWord(word) || action.kind() == Kind.SPLIT) {
+      return false;
+    }
+    return !action.before().isLiveWord(word)
+        || !action.before().getWordPath(word).equals(action.after().getWordPath(word))
+        || !readConditions(action.before(), word).equals(readConditions(action.after(), word))
+        || (kind != Kind.TYPE
+            && kind != Kind.INSERT
+            && (action.after().getWordPath(word).contains(action.node())
+                || (kind == Kind.JOIN && isJoinedWith(action, word))));
+  }
+
+  private static boolean isJoinedWith(Action join, String word) {
+    NodeView joined = join.before().findNode(join.node());
+    return joined != null
+        && View.splitWords(joined.text()).stream()
+            .anyMatch(
+                other -> join.after().getWordPath(other).equals(join.after().getWordPath(word)));
   }
 
   /** A concurrent command that positions {@code word} keeps it from the condition too. */
-  private boolean removesCondition(
-      List<Action> actions, Action other, Action addition, String word, String value) {
+  private static boolean removesCondition(
+      Action other, Action addition, String word, String value) {
     if (readConditions(other.after(), word).contains(value)) {
-      // A part keeps its copy of a reverted mark only until its split is undone.
-      return reverts.contains(List.of(other, addition))
-          && actions.stream()
-              .anyMatch(action -> undoesSplit(action, other.after().getWordPath(word)));
+      return false;
     }
     return readConditions(other.before(), word).contains(value)
         || (!addition.after().contains(other)
@@ -140,16 +190,15 @@ final class ConditionWorkload extends StructureWorkload {
             && other.getOriginal().kind() != Kind.SPLIT);
   }
 
-  /** Returns whether {@code action} undoes a split that has created a node of {@code path}. */
-  private static boolean undoesSplit(Action action, List<Id> path) {
-    Action original = action.getOriginal();
-    return action.kind() == Kind.UNDO
-        && original.kind() == Kind.SPLIT
-        && original.created().stream().anyMatch(path::contains);
-  }
-
-  /** Returns whether a node with {@code word} has or had a conflict of conditions or positions. */
+  /** Returns whether a node with {@code word} has a conflict of conditions, or had another one. */
   private boolean isListed(View view, String word) {
+    if (view.conflicts.stream()
+        .anyMatch(
+            conflict ->
+                conflict.kind() == Conflict.Kind.CONCURRENT_CONDITION
+                    && view.getWordPath(word).contains(conflict.node()))) {
+      return true;
+    }
     List<View> views = new ArrayList<>(List.of(view));
     history.listActions(view).forEach(action -> views.add(action.before()));
     List<Id> path = views.stream().flatMap(each -> each.getWordPath(word).stream()).toList();
@@ -158,6 +207,8 @@ final class ConditionWorkload extends StructureWorkload {
         .filter(
             conflict ->
                 conflict.kind() != Conflict.Kind.CONCURRENT_LABEL
+                    && conflict.kind() != Conflict.Kind.CONCURRENT_CONDITION
+                    && conflict.kind() != Conflict.Kind.CONCURRENT_TEXT
                     && conflict.kind() != Conflict.Kind.CHANGED_ORDER)
         .anyMatch(
             conflict ->

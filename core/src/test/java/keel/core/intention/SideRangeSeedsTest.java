@@ -48,8 +48,7 @@ class SideRangeSeedsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "a concurrent removal wins", withExceptions = AssertionError.class)
-  void newContentKeepsARestoredMark() {
+  void newContentKeepsARestoredMarkOrIsListed() {
     assertHistoriesPass(WorkloadType.CONDITIONS, ClockMode.LIVE, 92005254, 92004363, 92005573);
   }
 

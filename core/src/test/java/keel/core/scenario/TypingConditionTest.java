@@ -15,7 +15,6 @@ import keel.core.NodeView;
 import keel.core.Operation;
 import keel.core.Position;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Words keep the hulls for which they were typed, unless someone saw them or a conflict says so.
@@ -40,7 +39,7 @@ class TypingConditionTest {
       Scenario.parseTree(TREE)
           .editOffline(setCondition(node, "H-101"))
           .editOffline(TYPE_WORDS)
-          .assertConflicts("concurrent_condition:" + node);
+          .assertConflicts("concurrent_condition:a");
     }
   }
 
@@ -50,7 +49,7 @@ class TypingConditionTest {
       createScenario(setCondition("S", "H-101"))
           .editOffline(change)
           .editOffline(TYPE_WORDS)
-          .assertConflicts("concurrent_condition:S");
+          .assertConflicts("concurrent_condition:a");
     }
     createScenario(setCondition("S", "H-101"))
         .editOffline(peer -> peer.moveNode("a", "T", 0))
@@ -88,19 +87,16 @@ class TypingConditionTest {
   }
 
   @Test
-  @ExpectedToFail(value = "only a small subtree is searched", withExceptions = AssertionError.class)
   void wordsInAConcurrentlyMarkedLongSectionAreListed() {
     String steps =
         IntStream.range(0, 40).mapToObj(index -> " s" + index).collect(Collectors.joining());
     Scenario.parseTree("R(S(a'Drain. '" + steps + "))")
         .editOffline(setCondition("S", "H-101"))
         .editOffline(TYPE_WORDS)
-        .assertConflicts("concurrent_condition:S");
+        .assertConflicts("concurrent_condition:a");
   }
 
-  /** See journal/bugs/typed-words-miss-hull-conflict.md, also for the next four tests. */
   @Test
-  @ExpectedToFail(value = "a join writes no change record", withExceptions = AssertionError.class)
   void wordsJoinedToAMarkedParagraphAreListed() {
     createScenario(setCondition("a", "H-101"))
         .editOffline(peer -> peer.joinText("b", "a"))
@@ -109,9 +105,6 @@ class TypingConditionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "an outdated typing record has the same hash",
-      withExceptions = AssertionError.class)
   void wordsUnderARepeatedMarkAreListed() {
     List<Peer> peers = Scenario.createPeers(TREE, 2);
     Peer typist = peers.getLast();
@@ -125,7 +118,6 @@ class TypingConditionTest {
   }
 
   @Test
-  @ExpectedToFail(value = "restored runs are not examined", withExceptions = AssertionError.class)
   void wordsRestoredUnderAConcurrentMarkAreListed() {
     List<Peer> peers = Scenario.createPeers(TREE, 2);
     Peer typist = peers.getLast();
@@ -138,9 +130,6 @@ class TypingConditionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "any change record that covers the words excuses them",
-      withExceptions = AssertionError.class)
   void wordsWhoseTypistMarksTheSectionAreListed() {
     Scenario.parseTree(TREE)
         .editOffline(setCondition("a", "H-101"))
@@ -149,14 +138,89 @@ class TypingConditionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a repositioned node is not searched",
-      withExceptions = AssertionError.class)
   void wordsMovedWithinAMarkedSectionAreListed() {
     Scenario.parseTree(TREE)
         .editOffline(setCondition("S", "H-101"))
         .editOffline(TYPE_WORDS.andThen(peer -> peer.moveNode("a", "S", 2)))
         .forEachOutcome(TypingConditionTest::assertConditionIsListed);
+  }
+
+  @Test
+  void wordsWhoseParagraphLeavesTheirConcurrentMarkAreListed() {
+    Scenario.parseTree(TREE)
+        .editOffline(setCondition("S", "H-101").andThen(TYPE_WORDS))
+        .editOffline(peer -> peer.moveNode("a", "T", 0))
+        .assertConflicts("concurrent_condition:a");
+  }
+
+  @Test
+  void restoredStepUnderAConcurrentMarkIsListed() {
+    createScenario(peer -> peer.deleteNode("b"))
+        .editOffline(setCondition("S", "H-101"))
+        .editOffline(peer -> peer.restoreNode("b"))
+        .assertConflicts("concurrent_condition:b");
+  }
+
+  @Test
+  void insertedSubtreeIsListedOnceAndAnUndoneMoveNotAtAll() {
+    Scenario.parseTree(TREE)
+        .editOffline(setCondition("S", "H-101"))
+        .editOffline(
+            peer -> {
+              peer.undoEdit(peer.moveNode("b", "S", 0));
+              peer.insertNode("S", 0, "U(d)");
+              peer.insertNode("U", 1, "e");
+              peer.spliceText("d", 0, 0, "Lock it. ");
+            })
+        .assertConflicts("concurrent_condition:U");
+  }
+
+  @Test
+  void splitKeepsTheConflictOpenOrDismissed() {
+    for (boolean isDismissed : List.of(false, true)) {
+      Scenario.parseTree(TREE)
+          .editOffline(setCondition("a", "H-101"))
+          .editOffline(peer -> peer.spliceText("a", 7, 0, "Lock it. "))
+          .forEachOutcome(
+              peers -> {
+                Peer peer = peers.getFirst();
+                List<Conflict> conflicts = peer.document.listConflicts();
+                if (isDismissed) {
+                  Operation dismissal = new Operation.Dismiss(conflicts.getFirst().id());
+                  Id undo = peer.undoEdit(peer.apply(dismissal));
+                  assertThat(peer.document.listConflicts()).isEqualTo(conflicts);
+                  peer.undoEdit(undo);
+                }
+                peer.splitText("a", "Lock", "t");
+                assertThat(peer.describeConflicts())
+                    .isEqualTo(isDismissed ? List.of() : List.of("concurrent_condition:t"));
+              });
+    }
+  }
+
+  @Test
+  void wordsThatArriveAfterADismissalAreListed() {
+    List<Peer> peers = Scenario.createPeers(TREE, 2);
+    Peer marker = peers.getFirst();
+    marker.setAttribute("S", "condition", "H-101");
+    peers.getLast().insertNode("S", 0, "d'Stop. '");
+    marker.receiveEdits(peers.getLast().log);
+    marker.apply(new Operation.Dismiss(marker.document.listConflicts().getFirst().id()));
+    peers.getLast().spliceText("d", 0, 0, "Lock it. ");
+    assertConditionIsListed(peers);
+  }
+
+  @Test
+  void repeatedMarkClosesAllItsConflicts() {
+    Scenario.parseTree(TREE)
+        .editOffline(setCondition("S", "H-101"))
+        .editOffline(TYPE_WORDS.andThen(peer -> peer.spliceText("b", 0, 0, "Wait. ")))
+        .forEachOutcome(
+            peers -> {
+              assertThat(peers.getFirst().describeConflicts()).hasSize(2);
+              peers.getFirst().setAttribute("S", "condition", "H-101");
+              assertThat(peers.getFirst().describeConflicts()).isEmpty();
+            });
   }
 
   private static void assertConditionIsListed(List<Peer> peers) {
@@ -166,7 +230,7 @@ class TypingConditionTest {
   }
 
   @Test
-  void authorsWhoSeeEachEditGetNoConflictOfTheirWords() {
+  void authorsWhoSeeEachEditGetNoConflictOfConditions() {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       Random random = new Random(seed * 7919L);
       List<Peer> peers = Scenario.createPeers(TREE, 2);
@@ -182,16 +246,9 @@ class TypingConditionTest {
           continue;
         }
         Peer.synchronize(peers);
-        for (Conflict conflict : peer.document.listConflicts()) {
-          assertThat(conflict.sides())
-              .as("seed %d: %s", seed, trace)
-              .noneMatch(
-                  side ->
-                      conflict.kind() == Conflict.Kind.CONCURRENT_CONDITION
-                          && side.action() == Conflict.Action.INSERT
-                          && !ids.contains(side.entry())
-                          && !side.entry().equals(side.target()));
-        }
+        assertThat(peer.document.listConflicts())
+            .as("seed %d: %s", seed, trace)
+            .noneMatch(conflict -> conflict.kind() == Conflict.Kind.CONCURRENT_CONDITION);
       }
     }
   }

@@ -40,9 +40,9 @@ import org.jspecify.annotations.Nullable;
 public final class TextRecorder {
   public record FormerMarks(Text text, List<Entry.Markup> marks) {}
 
-  /** New characters of {@code family}, the first of which has {@code key}. */
+  /** Typed or restored characters of {@code family}, the first of which has {@code key}. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  public record Insertion(long family, int[] key) {}
+  public record Insertion(long family, int[] key, long firstId) {}
 
   private interface RemovalListener {
     void onRemoval(int[] key, String characters, long copy);
@@ -266,11 +266,11 @@ public final class TextRecorder {
             test ->
                 family.text.hasRecentId(edit.keys::isOwnSite, KeyFactory.RECENT_KEY_COUNT, test));
     edit.insertText(family.id, key, text, Run.ORIGINAL);
-    insertions.add(new Insertion(family.id, key));
+    insertions.add(new Insertion(family.id, key, firstId));
     return new Run(key, text.length(), Run.ORIGINAL_ONLY);
   }
 
-  /** Reports each result of {@link #insertCharacters} once. */
+  /** Reports each result of {@link #insertCharacters} and {@link #restoreCharacters} once. */
   public void drainInsertions(Consumer<Insertion> consumer) {
     insertions.forEach(consumer);
     insertions.clear();
@@ -279,7 +279,11 @@ public final class TextRecorder {
   /** Inserts a new copy of the characters of {@code text}, under their keys. */
   public void restoreCharacters(long family, Text text) {
     text.forEachRun(
-        (run, characters) -> edit.insertText(family, run.key(), characters, edit.createId()));
+        (run, characters) -> {
+          long copy = edit.createId();
+          edit.insertText(family, run.key(), characters, copy);
+          insertions.add(new Insertion(family, run.key(), copy));
+        });
   }
 
   /** Removes those characters of {@code text} that {@code family} has. */

@@ -4,7 +4,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.Map;
 import keel.core.conflict.AttributeScopes;
-import keel.core.conflict.ConditionRecords;
+import keel.core.conflict.ConditionPath;
 import keel.core.conflict.ConflictFinder;
 import keel.core.edit.context.BoundaryCopies;
 import keel.core.edit.context.EditContext;
@@ -32,7 +32,7 @@ record AttributeCopier(EditContext edit, Node source) {
       if (AttributeScopes.isChangedSinceJoin(source, member, name)) {
         copyAttribute(member, name);
         // A concurrent part of member lacks the copy.
-        if (ConditionRecords.NAMES.contains(name)) {
+        if (ConditionPath.NAMES.contains(name)) {
           AttributeScopes.listScopes(member, name)
               .forEach(earlier -> edit.removeEntry(member.id, earlier.id()));
           new ValueOperations(edit)

@@ -1,20 +1,23 @@
 package keel.core.edit.tree;
 
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import keel.core.ArchiveUnavailableException;
+import keel.core.Conflict;
+import keel.core.conflict.Arrival;
 import keel.core.conflict.ConditionConflicts;
-import keel.core.conflict.ConditionRecords;
-import keel.core.conflict.TypingConditions;
+import keel.core.conflict.ConditionPath;
+import keel.core.conflict.ConditionRecord;
+import keel.core.conflict.ConditionRecord.Kind;
 import keel.core.edit.context.BaseVersion;
 import keel.core.edit.context.EditContext;
 import keel.core.edit.context.TextRecorder;
+import keel.core.state.Dismissals;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.KeyRange;
@@ -22,23 +25,21 @@ import keel.core.state.Node;
 import keel.core.state.NodeSource;
 import keel.core.state.NodeTable;
 import keel.core.state.PackedIds;
-import keel.core.state.Run;
-import keel.core.tree.ChildLists;
 import keel.core.tree.Joins;
 import keel.core.tree.TreeResolver;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes the {@link ConditionRecords} of the open transaction. It compares the states before and
- * after that, and so knows no command. Where no condition is near, it writes nothing.
+ * Writes the {@linkplain ConditionRecord records} of the open transaction. It compares the states
+ * before and after that, and so knows no command. Where no condition is near, it writes nothing.
  *
  * @param base what the author saw, or null for the present state
  */
 public record ConditionRecorder(EditContext edit, TreeResolver tree, @Nullable BaseVersion base) {
-  /** Beyond this many typing records, those of the sites without any character are removed. */
+  /** Beyond this many typing records in a family, the unused ones are removed. */
   private static final int MIN_PRUNED_COUNT = 16;
 
-  /** Records the conditions of the typed text, and the nodes whose own conditions have changed. */
+  /** Records the conditions of the new characters, and the nodes whose own have been written. */
   public void recordChanges() {
     edit.texts.drainInsertions(this::recordTyping);
     for (Node node : List.copyOf(edit.nodes.getTouchedNodes())) {
@@ -46,9 +47,25 @@ public record ConditionRecorder(EditContext edit, TreeResolver tree, @Nullable B
       if (former != null
           && node.placement.family() != PackedIds.NONE
           && !edit.isNew(node.id)
-          && !ConditionRecords.getConditions(former).equals(ConditionRecords.getConditions(node))
-          && findHost(node).id == node.id) {
-        writeRecord(node, true);
+          && !ConditionPath.listValues(former).equals(ConditionPath.listValues(node))
+          && findHost(edit.nodes, node).id == node.id) {
+        writeRecord(node, Kind.CHANGE);
+      } else if (node.hasKind(EntryKind.DISMISSAL)) {
+        recordDismissal(node);
+      }
+    }
+  }
+
+  /** Makes a reviewer a witness. The record replaces none, so its removal reopens the conflict. */
+  private void recordDismissal(Node node) {
+    for (Entry.Dismissal dismissal : node.<Entry.Dismissal>getList(EntryKind.DISMISSAL)) {
+      if (edit.isNew(dismissal.id())
+          && node.state.isVisible()
+          && dismissal.fingerprint()
+              == Dismissals.computeFingerprint(
+                  Conflict.Kind.CONCURRENT_CONDITION,
+                  ConditionConflicts.findSides(edit.nodes, Joins.listMembers(edit.nodes, node)))) {
+        insertRecord(node, Kind.CHANGE, dismissal.id());
       }
     }
   }
@@ -56,127 +73,186 @@ public record ConditionRecorder(EditContext edit, TreeResolver tree, @Nullable B
   private void recordTyping(TextRecorder.Insertion insertion) {
     Node family = edit.nodes.getNode(insertion.family());
     long member = KeyRange.findOwner(family, EntryKind.TEXT_BOUNDARY, insertion.key(), edit.sites);
-    int hash;
-    try {
-      hash = TypingConditions.hashConditions(edit.nodes, findHost(edit.nodes.getNode(member)));
-    } catch (ArchiveUnavailableException e) {
-      return; // A deleted ancestor is not fetched yet, which must not refuse the key.
-    }
-    if (TypingConditions.isTypedUnder(family, edit.getFirstId(), hash)) {
+    ConditionPath path = findPath(edit.nodes, edit.nodes.getNode(member));
+    if (path == null) {
       return;
     }
-    List<Entry.CrossingContext> earlier = TypingConditions.listRecords(family);
-    if (earlier.size() >= MIN_PRUNED_COUNT) {
-      IntSet typists =
-          IntOpenHashSet.toSet(Arrays.stream(family.text.getRuns()).mapToInt(Run::getSiteIndex));
-      earlier.stream()
-          .filter(record -> !typists.contains(PackedIds.getSiteIndex(record.id())))
-          .forEach(record -> edit.removeEntry(family.id, record.id()));
+    List<ConditionRecord> records = ConditionRecord.listRecords(family, Kind.TYPING);
+    ConditionRecord latest = Arrival.findTypingRecord(records, insertion.firstId());
+    LongList seenIds = listChangeIds(path);
+    int hash =
+        seenIds.removeIf((long id) -> !isSeen(id)) ? ConditionRecord.UNKNOWN_HASH : path.hash;
+    if (hash == (latest == null ? 0 : latest.hash())) {
+      return;
+    }
+    if (records.size() >= MIN_PRUNED_COUNT) {
+      pruneTypingRecords(family, records);
     }
     edit.insertEntry(
-        family.id, TypingConditions.createRecord(edit.createId(), hash, edit.getFirstId()));
+        family.id,
+        ConditionRecord.createEntry(
+            edit.createId(), Kind.TYPING, insertion.firstId(), hash, 0, seenIds));
+  }
+
+  /** Keeps the latest record of a site of another device, which may still be typing under it. */
+  private void pruneTypingRecords(Node family, List<ConditionRecord> records) {
+    LongSet usedIds = new LongOpenHashSet();
+    Arrival.forEachWordId(
+        family.text,
+        records,
+        id -> {
+          ConditionRecord record = Arrival.findTypingRecord(records, id);
+          usedIds.add(record == null ? PackedIds.NONE : record.id());
+        });
+    int deviceId = edit.sites.getDeviceId(PackedIds.getSiteIndex(edit.getFirstId()));
+    for (ConditionRecord record : records) {
+      int site = PackedIds.getSiteIndex(record.id());
+      ConditionRecord latest =
+          Arrival.findTypingRecord(records, PackedIds.pack(site, Integer.MAX_VALUE));
+      if (!usedIds.contains(record.id())
+          && (edit.sites.getDeviceId(site) == deviceId
+              || (latest != null && latest.id() != record.id()))) {
+        edit.removeEntry(family.id, record.id());
+      }
+    }
   }
 
   /** {@code positioned} has the nodes that were placed, split off, joined or merged back. */
   void recordPositions(List<Node> positioned, NodeSource before) {
-    Map<Long, Boolean> isChangeById = new TreeMap<>(edit.sites::compareIds);
+    Map<Long, Kind> kindsById = new TreeMap<>(edit.sites::compareIds);
     for (Node node : positioned) {
-      if (node.state.isVisible()) {
-        List<Node> path = ConditionRecords.listAncestors(edit.nodes, node);
-        if (isChange(node, path, before)) {
-          isChangeById.put(node.id, true);
-        } else if (hasConditions(path)) {
-          isChangeById.putIfAbsent(node.id, false);
-        }
-      } else {
-        Node host = findHost(node);
-        if (host.state.isVisible()
-            && (hasChange(node)
-                || Joins.listMembers(edit.nodes, host).stream()
-                    .anyMatch(ConditionRecorder::hasChange))) {
-          isChangeById.put(node.isUndonePart() ? host.id : node.id, true);
-        } else if (host.state.isVisible()
-            && !node.isUndonePart()
-            && hasConditions(ConditionRecords.listAncestors(edit.nodes, host))) {
-          isChangeById.putIfAbsent(node.id, false);
-        }
-      }
+      selectRecords(node, before, kindsById);
     }
-    isChangeById.forEach((id, isChange) -> writeRecord(edit.nodes.getNode(id), isChange));
+    kindsById.forEach((id, kind) -> writeRecord(edit.nodes.getNode(id), kind));
   }
 
-  /** Returns whether the subtree of {@code node} has come under the conditions of {@code path}. */
-  private boolean isChange(Node node, List<Node> path, NodeSource before) {
-    Node former = edit.isNew(node.id) ? null : before.findVisibleNode(node.id);
-    if (former == null && node.isPart()) {
-      Node source = ChildLists.findListedSibling(edit.nodes, node, -1);
-      if (source != null && hasChange(source)) {
-        return true;
-      }
+  private void selectRecords(Node node, NodeSource before, Map<Long, Kind> kindsById) {
+    Node host = findHost(edit.nodes, node);
+    ConditionPath path = host.state.isVisible() ? findPath(edit.nodes, host) : null;
+    if (path == null) {
+      return;
     }
-    if (former == null) {
-      return hasChange(node) || (hasConditions(path) && hasOtherNodes(node));
+    Node source = findSource(node, before);
+    ConditionPath formerPath = source == null ? path : findPath(before, source);
+    if (formerPath != null && formerPath.isEmpty() && path.isEmpty() && !hasRecords(source)) {
+      return;
     }
-    List<Node> formerPath = ConditionRecords.listAncestors(before, former);
-    return ConditionRecords.hashConditions(formerPath) != ConditionRecords.hashConditions(path)
-        || ((hasOtherNodes(node) || hasChange(node))
-            && !listChangeIds(formerPath).equals(listChangeIds(path)));
+    long holder = node.isUndonePart() ? host.id : node.id;
+    if (source == null) {
+      kindsById.putIfAbsent(holder, Kind.ARRIVAL);
+      return;
+    }
+    List<Node> formerMembers = Joins.listMembers(before, source);
+    boolean isSplit = source.id != node.id && node.isPart() && !wasJoined(node, before);
+    boolean hasSameConditions =
+        formerPath != null && source.state.isVisible() && formerPath.hash == path.hash;
+    if (isSplit && hasSameConditions && formerMembers.size() == 1 && !hasNewTarget(node)) {
+      copyRecords(source, node);
+    } else if (formerPath == null
+        || !hasSameConditions
+        || isSplit
+        || (host.id != node.id && (hasRecords(host) || hasRecords(source)))
+        || !new LongOpenHashSet(listChangeIds(formerPath))
+            .equals(new LongOpenHashSet(listChangeIds(path)))
+        || !ConditionConflicts.findSides(before, formerMembers).isEmpty()) {
+      kindsById.put(holder, Kind.CHANGE);
+    } else if (!node.isUndonePart()) {
+      kindsById.putIfAbsent(holder, Kind.ARRIVAL);
+    }
   }
 
-  private void writeRecord(Node node, boolean isChange) {
-    Node host = findHost(node);
-    List<Node> path = ConditionRecords.listAncestors(edit.nodes, host);
+  private boolean hasNewTarget(Node node) {
+    return node.placement.kind() == EntryKind.TARGET && edit.isNew(node.placement.id());
+  }
+
+  private static boolean wasJoined(Node node, NodeSource before) {
+    Node former = before.findFetchedNode(node.id);
+    return former != null && !former.isUndonePart();
+  }
+
+  private static boolean hasRecords(@Nullable Node node) {
+    return node != null && !ConditionRecord.listRecords(node).isEmpty();
+  }
+
+  /** Returns the node that showed the content of {@code node} before, or null for new content. */
+  private @Nullable Node findSource(Node node, NodeSource before) {
+    Node source = OrderRecorder.findSource(edit, before, node);
+    return source == null || edit.isNew(source.id) ? null : findHost(before, source);
+  }
+
+  /** The author of a split has chosen no conditions, so each part keeps its witnesses. */
+  private void copyRecords(Node source, Node part) {
+    listReplacedRecords(part, Kind.CHANGE)
+        .forEach(record -> edit.removeEntry(part.id, record.id()));
+    for (ConditionRecord record : ConditionRecord.listRecords(source)) {
+      if (record.kind() != Kind.TYPING) {
+        edit.insertEntry(part.id, record.createCopy(edit.createId()));
+      }
+    }
+  }
+
+  private void writeRecord(Node node, Kind kind) {
+    List<ConditionRecord> replaced = listReplacedRecords(node, kind);
+    insertRecord(node, kind, PackedIds.NONE);
+    replaced.forEach(record -> edit.removeEntry(node.id, record.id()));
+  }
+
+  /** Without an {@code origin}, the record is its own. */
+  private void insertRecord(Node node, Kind kind, long origin) {
+    Node host = findHost(edit.nodes, node);
+    ConditionPath path = findPath(edit.nodes, host);
+    if (path == null) {
+      return;
+    }
     LongList ids = listChangeIds(path);
-    // No hash is known for the conditions that a delayed request saw.
     boolean hasSeenPath = !ids.removeIf((long id) -> !isSeen(id));
-    ConditionConflicts.listArrivalIds(node)
-        .longStream()
-        .filter(id -> !edit.isOwnSite(id) && isSeen(id))
-        .forEach(ids::add);
-    if (isChange) {
-      LongList content = listChangeIds(Joins.listMembers(edit.nodes, host));
+    LongList content = new LongArrayList(Arrival.ofPosition(edit.nodes, node).ids());
+    if (kind == Kind.CHANGE) {
       // The highest id of a site may be one that a delayed request did not see.
-      long[] context = tree.readFullContext(host, base == null ? _ -> {} : content::add);
-      content.addElements(0, context);
-      content
-          .longStream()
-          .filter(id -> isSeen(id) && (hasSeenPath || !edit.isNew(id)))
-          .forEach(ids::add);
+      content.addElements(0, tree.readFullContext(host, base == null ? _ -> {} : content::add));
+    } else {
+      content.removeIf((long id) -> edit.isOwnSite(id));
     }
-    for (Entry.CrossingContext earlier : ConditionRecords.listRecords(node)) {
-      if (isSeen(earlier.id()) && (isChange || !ConditionRecords.isChange(earlier))) {
-        edit.removeEntry(node.id, earlier.id());
-      }
-    }
-    int hash = ConditionRecords.hashConditions(path) + (hasSeenPath ? 0 : 1);
-    edit.insertEntry(node.id, ConditionRecords.createRecord(edit.createId(), isChange, hash, ids));
+    content
+        .longStream()
+        .filter(id -> isSeen(id) && (hasSeenPath || !edit.isNew(id)))
+        .forEach(ids::add);
+    long id = edit.createId();
+    int hash = hasSeenPath ? path.hash : ConditionRecord.UNKNOWN_HASH;
+    int parentHash = hasSeenPath ? path.getParentHash() : ConditionRecord.UNKNOWN_HASH;
+    edit.insertEntry(
+        node.id,
+        ConditionRecord.createEntry(
+            id, kind, origin == PackedIds.NONE ? id : origin, hash, parentHash, ids));
   }
 
-  private boolean hasOtherNodes(Node node) {
-    return node.getChildCount() > 0 || Joins.listMembers(edit.nodes, node).size() > 1;
+  private List<ConditionRecord> listReplacedRecords(Node node, Kind kind) {
+    return ConditionRecord.listRecords(node).stream()
+        .filter(each -> isSeen(each.id()) && (each.kind() == kind || each.kind() == Kind.ARRIVAL))
+        .toList();
   }
 
-  private Node findHost(Node node) {
-    return edit.nodes.getNode(Joins.findHost(edit.nodes, edit.nodes.resolveUndonePart(node)));
+  /** Returns null if a deleted ancestor is not fetched yet, which must not refuse the edit. */
+  private static @Nullable ConditionPath findPath(NodeSource nodes, Node node) {
+    try {
+      return ConditionPath.read(nodes, Joins.listMembers(nodes, findHost(nodes, node)));
+    } catch (ArchiveUnavailableException e) {
+      return null;
+    }
+  }
+
+  private static Node findHost(NodeSource nodes, Node node) {
+    long host = Joins.findHost(nodes, nodes.resolveUndonePart(node));
+    return host == node.id ? node : nodes.getNode(host);
   }
 
   private boolean isSeen(long id) {
     return base == null || base.containsId(id);
   }
 
-  private static boolean hasConditions(List<Node> path) {
-    return path.stream()
-        .anyMatch(node -> hasChange(node) || !ConditionRecords.getConditions(node).isEmpty());
-  }
-
-  private static boolean hasChange(Node node) {
-    return !ConditionRecords.listChanges(node).isEmpty();
-  }
-
-  private static LongList listChangeIds(List<Node> nodes) {
-    return LongArrayList.toList(
-        nodes.stream()
-            .flatMap(node -> ConditionRecords.listChanges(node).stream())
-            .mapToLong(Entry::id));
+  private static LongList listChangeIds(ConditionPath path) {
+    LongList ids = new LongArrayList(path.changes.size());
+    path.changes.forEach(change -> ids.add(change.record().origin()));
+    return ids;
   }
 }

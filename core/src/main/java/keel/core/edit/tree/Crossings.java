@@ -12,11 +12,10 @@ import java.util.stream.Stream;
 import keel.core.ArchiveUnavailableException;
 import keel.core.NodeState;
 import keel.core.conflict.AttributeScopes;
-import keel.core.conflict.ConditionRecords;
+import keel.core.conflict.ConditionRecord;
 import keel.core.conflict.Displacement;
 import keel.core.conflict.Regroupings;
 import keel.core.conflict.TextEnds;
-import keel.core.conflict.TypingConditions;
 import keel.core.conflict.UndoneMoves;
 import keel.core.conflict.UnseenCrossings;
 import keel.core.edit.context.ChildKeys;
@@ -502,8 +501,7 @@ record Crossings(EditContext edit) {
   private static boolean hasKey(Node node, int[] key) {
     return Arrays.equals(key, Regroupings.WITHDRAWN_KEY)
         || AttributeScopes.isRecordKey(key)
-        || ConditionRecords.isRecordKey(key)
-        || TypingConditions.isRecordKey(key)
+        || ConditionRecord.isRecordKey(key)
         || (node.isPart() && Arrays.equals(key, node.getBoundaryKey()))
         || Placements.hasKey(node, key);
   }

@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import keel.core.Operation;
+import keel.core.conflict.Arrival;
 import keel.core.conflict.OrderDetector;
 import keel.core.edit.context.EditContext;
 import keel.core.edit.tree.NeighbourFinder.Neighbours;
@@ -84,9 +85,10 @@ public final class OrderRecorder {
               edit, operations.stream().anyMatch(Operation.Resolve.class::isInstance));
       List<Node> positioned = edit.nodes.queryFrozen(() -> recorder.addDrafts(changed));
       recorder.addReorderings(positioned);
-      List<Node> rows = edit.nodes.queryFrozen(() -> recorder.listPositionedRows(changed));
+      List<Node> gridNodes =
+          edit.nodes.queryFrozen(() -> recorder.listPositionedGridNodes(changed));
       conditions.recordPositions(positioned, recorder.before);
-      conditions.recordPositions(rows, recorder.before);
+      conditions.recordPositions(gridNodes, recorder.before);
       recorder.writeEntries();
     }
   }
@@ -157,8 +159,14 @@ public final class OrderRecorder {
     return edit.isNew(node.id) || (former != null && former.state != node.state);
   }
 
-  private List<Node> listPositionedRows(List<Node> changed) {
-    return changed.stream().filter(node -> node.type.equals("row") && isPositioned(node)).toList();
+  private List<Node> listPositionedGridNodes(List<Node> changed) {
+    return changed.stream()
+        .filter(
+            node ->
+                GRID_TYPES.contains(node.type)
+                    && Arrival.isPositioned(node)
+                    && (edit.isNew(node.id) || isPositioned(node)))
+        .toList();
   }
 
   /**
@@ -316,7 +324,7 @@ public final class OrderRecorder {
    * still account for the pairs that they have reversed.
    */
   private void addInheritedMoves(Draft draft, Node node) {
-    Node source = findSource(node);
+    Node source = findSource(edit, before, node);
     if (source == null) {
       return;
     }
@@ -337,7 +345,7 @@ public final class OrderRecorder {
   }
 
   /** Returns the node that had the content of {@code node} before, or null for new content. */
-  private @Nullable Node findSource(Node node) {
+  static @Nullable Node findSource(EditContext edit, NodeSource before, Node node) {
     Node former = before.findNode(node.id);
     if (!node.isPart() || (former != null && !former.isUndonePart())) {
       return former;

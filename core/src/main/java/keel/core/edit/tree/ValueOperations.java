@@ -8,7 +8,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.LongPredicate;
 import keel.core.conflict.AttributeScopes;
-import keel.core.conflict.ConditionRecords;
+import keel.core.conflict.ConditionPath;
 import keel.core.edit.context.BoundaryCopies;
 import keel.core.edit.context.EditContext;
 import keel.core.paragraph.NodeViews;
@@ -199,7 +199,7 @@ public final class ValueOperations {
         !earlier.isEmpty() && (isUndo || AttributeScopes.hasOpenConflict(edit.nodes, node, name))
             ? new LongArrayList(earlier.getLast().context())
             : AttributeScopes.listExtentIds(edit.nodes, node);
-    if (ConditionRecords.NAMES.contains(name)) {
+    if (ConditionPath.NAMES.contains(name)) {
       // They keep the former value, which a concurrent part of theirs may lack.
       for (Node part : AttributeScopes.listInheritingParts(edit.nodes, node, name)) {
         insertScope(part, name, AttributeScopes.listExtentIds(edit.nodes, part));
@@ -293,7 +293,7 @@ public final class ValueOperations {
         value.origin() != PackedIds.NONE
             && PackedIds.getSiteIndex(value.origin()) == PackedIds.getSiteIndex(node.id)
             && !edit.isOwnSite(node.id);
-    if (ConditionRecords.NAMES.contains(value.name())
+    if (ConditionPath.NAMES.contains(value.name())
         && (value.origin() == PackedIds.NONE
             || (!value.isInitial() && (isOnlyValue || hasOtherValueInNextPart(node, value))))) {
       copies.copyAll(node, id); // The undo of a split would extend the condition to the next part.
@@ -337,7 +337,7 @@ public final class ValueOperations {
 
   /** The undo of a split would extend the removal of a condition to the next part. */
   private void keepSplitsForRemoval(Node node, Entry.Value value, long retractionId) {
-    if (ConditionRecords.NAMES.contains(value.name()) && !edit.isByUndoingAuthor(value.id())) {
+    if (ConditionPath.NAMES.contains(value.name()) && !edit.isByUndoingAuthor(value.id())) {
       copies.copyAll(node, retractionId);
     }
   }

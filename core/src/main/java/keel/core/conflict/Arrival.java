@@ -1,0 +1,184 @@
+package keel.core.conflict;
+
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.LongConsumer;
+import keel.core.Conflict;
+import keel.core.state.Entry;
+import keel.core.state.EntryKind;
+import keel.core.state.Node;
+import keel.core.state.NodeSource;
+import keel.core.state.OrderKeys;
+import keel.core.state.PackedIds;
+import keel.core.state.Run;
+import keel.core.state.SiteTable;
+import keel.core.state.Text;
+import keel.core.table.TableSource;
+import keel.core.tree.Joins;
+import keel.core.tree.TextSlice;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Content that an edit has put where it is: a node, a joined text, or the words that one site has
+ * typed or restored under one typing record.
+ *
+ * @param ids whoever has seen all of them has seen the content there; the last names the edit
+ * @param records those of the authors who have put it there
+ */
+public record Arrival(Kind kind, Node node, LongList ids, List<ConditionRecord> records) {
+  enum Kind {
+    POSITION,
+    JOIN,
+    WORDS
+  }
+
+  /** Returns the position of the first of {@code members}, then their joins and their words. */
+  static List<Arrival> listArrivals(NodeSource nodes, List<Node> members) {
+    List<Arrival> arrivals = new ArrayList<>(0);
+    Node host = members.getFirst();
+    if (isPositioned(host)) {
+      arrivals.add(ofPosition(nodes, host));
+    }
+    members.subList(1, members.size()).forEach(member -> arrivals.add(ofPosition(nodes, member)));
+    members.forEach(member -> addWords(nodes, member, arrivals));
+    return arrivals;
+  }
+
+  /** Returns whether {@code node} was put at its position, and not created with its parent. */
+  public static boolean isPositioned(Node node) {
+    if (node.hasKind(EntryKind.SEEN_ORDER)) {
+      return true;
+    }
+    // A grid has no SeenOrder.
+    return (OrderKeys.getSiteIndex(node.placement.key()) != SiteTable.INITIAL_SITE
+            || node.placement.kind() != EntryKind.INITIAL
+            || node.hasKind(EntryKind.UNDO))
+        && (node.type.equals("row") || TableSource.isEntry(node.type));
+  }
+
+  public static Arrival ofPosition(NodeSource nodes, Node node) {
+    LongList ids = new LongArrayList(1);
+    // A part has arrived with the node from which it was split.
+    ids.add(
+        node.isPart() && node.placement.kind() == EntryKind.INITIAL
+            ? node.getFamily(node.getSplitKind())
+            : node.placement.id());
+    for (Entry.UndoMarker undo : node.<Entry.UndoMarker>getEffectiveList(EntryKind.UNDO)) {
+      if (undo.node() == node.id || node.findEntry(undo.id()) < 0) {
+        ids.add(undo.id());
+      }
+    }
+    Entry.Join join = Joins.findJoin(nodes, node);
+    if (join != null) {
+      ids.add(join.markerId());
+    }
+    List<ConditionRecord> records = ConditionRecord.listRecords(node);
+    return new Arrival(
+        join == null ? Kind.POSITION : Kind.JOIN,
+        node,
+        ids,
+        records.isEmpty()
+            ? records
+            : records.stream().filter(record -> isRecordOfPosition(record, ids)).toList());
+  }
+
+  /** A context lacks the record's own site, of which a delayed request has not seen every id. */
+  private static boolean isRecordOfPosition(ConditionRecord record, LongList ids) {
+    return record.kind() != ConditionRecord.Kind.TYPING
+        && ids.longStream()
+            .allMatch(
+                id ->
+                    PackedIds.getSiteIndex(id) == PackedIds.getSiteIndex(record.origin())
+                        ? id < record.origin()
+                        : record.coversId(id));
+  }
+
+  /** Reads the stored text, which needs no merge and also has the words of hidden sides. */
+  private static void addWords(NodeSource nodes, Node member, List<Arrival> arrivals) {
+    Node family = nodes.getTextFamily(member);
+    if (family.text.isInitial()) {
+      return;
+    }
+    List<ConditionRecord> records =
+        ConditionRecord.listRecords(family, ConditionRecord.Kind.TYPING);
+    // The key is the origin of a record, or the site for words without one.
+    Long2LongMap latestIds = new Long2LongLinkedOpenHashMap(2);
+    forEachWordId(
+        TextSlice.of(family, member.id, nodes.sites).getText(),
+        records,
+        id -> {
+          ConditionRecord record = findTypingRecord(records, id);
+          latestIds.mergeLong(
+              record == null ? PackedIds.getSiteIndex(id) : record.origin(), id, Math::max);
+        });
+    for (long id : latestIds.values()) {
+      ConditionRecord record = findTypingRecord(records, id);
+      arrivals.add(
+          new Arrival(
+              Kind.WORDS, member, LongList.of(id), record == null ? List.of() : List.of(record)));
+    }
+  }
+
+  /** Reports, for each run that is not blank, its latest id under each of {@code records}. */
+  public static void forEachWordId(
+      Text text, List<ConditionRecord> records, LongConsumer consumer) {
+    text.forEachRun(
+        (run, characters) -> {
+          if (characters.isBlank()) {
+            return;
+          }
+          if (!run.hasCopy(Run.ORIGINAL)) {
+            consumer.accept(run.copies()[0]);
+          } else if (run.getSiteIndex() != SiteTable.INITIAL_SITE) {
+            long newestId = run.getNewestId();
+            consumer.accept(newestId);
+            // The id of a record ends its run, so a run has at most two.
+            ConditionRecord record = findTypingRecord(records, newestId);
+            if (record != null && newestId - run.length() + 1 < record.origin()) {
+              consumer.accept(record.origin() - 1);
+            }
+          }
+        });
+  }
+
+  /** Returns the one of the typing {@code records} that applies to the character {@code id}. */
+  public static @Nullable ConditionRecord findTypingRecord(List<ConditionRecord> records, long id) {
+    return records.isEmpty()
+        ? null
+        : records.stream()
+            .filter(
+                record ->
+                    PackedIds.getSiteIndex(record.origin()) == PackedIds.getSiteIndex(id)
+                        && record.origin() <= id)
+            .max(Comparator.comparingLong(ConditionRecord::origin))
+            .orElse(null);
+  }
+
+  boolean isCoveredBy(ConditionRecord change) {
+    for (int index = 0; index < ids.size(); index++) {
+      if (!change.coversId(ids.getLong(index))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  Conflict.Side createSide(SiteTable sites) {
+    Conflict.Action action =
+        switch (kind) {
+          case JOIN -> Conflict.Action.JOIN;
+          case WORDS -> Conflict.Action.INSERT;
+          case POSITION ->
+              ids.size() == 1 && node.placement.kind() == EntryKind.INITIAL
+                  ? Conflict.Action.INSERT
+                  : Conflict.Action.MOVE;
+        };
+    return new Conflict.Side(
+        action, sites.unpack(ids.getLong(ids.size() - 1)), null, sites.unpack(node.id));
+  }
+}
