@@ -19,6 +19,7 @@ import keel.core.state.Run;
 import keel.core.state.SiteTable;
 import keel.core.state.Text;
 import keel.core.table.TableSource;
+import keel.core.text.Words;
 import keel.core.tree.Joins;
 import keel.core.tree.TextSlice;
 import org.jspecify.annotations.Nullable;
@@ -129,7 +130,7 @@ public record Arrival(Kind kind, Node node, LongList ids, List<ConditionRecord> 
       Text text, List<ConditionRecord> records, LongConsumer consumer) {
     text.forEachRun(
         (run, characters) -> {
-          if (characters.isBlank()) {
+          if (Words.split(characters).isEmpty()) {
             return;
           }
           if (!run.hasCopy(Run.ORIGINAL)) {

@@ -481,6 +481,8 @@ public final class EditBuilder {
           Id id = edit.sites.unpack(packedId);
           return id.site() == undone.site() && id.counter() >= firstCounter;
         };
+    edit.isInUndoneEdit =
+        edit.includesUndoneEdit.and(id -> PackedIds.getCounter(id) <= undone.counter());
     String undoneAuthor = history.findAuthor(undone);
     edit.undoingAuthor =
         packedId -> {
@@ -553,6 +555,7 @@ public final class EditBuilder {
 
   private void revertEdits(Operation.Revert revert) {
     edit.includesUndoneEdit = id -> revert.isReverted().test(edit.sites.unpack(id));
+    edit.isInUndoneEdit = edit.includesUndoneEdit;
     edit.undoingAuthor = id -> edit.hasSpent(id) || edit.includesUndoneEdit.test(id);
     List<Inverse> inverses = InverseDecoder.decode(revert.inverses(), edit.sites);
     textReverter.extendSidesForDigits(inverses);

@@ -37,6 +37,10 @@ public final class Retractions {
     return true;
   }
 
+  public static boolean isRetracted(Entry.Value value, List<Entry.Retraction> all) {
+    return !listHiding(value, all).isEmpty();
+  }
+
   public static boolean hasLink(Entry.Retraction retraction, List<Entry.Retraction> all) {
     return all.stream().anyMatch(each -> each.origin() == retraction.id() && isLink(each));
   }

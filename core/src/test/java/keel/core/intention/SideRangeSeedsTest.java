@@ -42,7 +42,6 @@ class SideRangeSeedsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "a restored mark keeps the split", withExceptions = AssertionError.class)
   void undoneRemovalOfAMarkLeavesAConcurrentUndoOfASplit() {
     assertHistoriesPass(WorkloadType.CONDITIONS, ClockMode.LIVE, 91023765);
   }

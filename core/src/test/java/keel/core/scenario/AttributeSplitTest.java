@@ -129,12 +129,45 @@ class AttributeSplitTest {
   }
 
   @Test
-  void undoThatMissesALaterPartIsListed() {
-    Peer peer = Scenario.createPeers(TREE, 1).getFirst();
-    Id change = peer.setAttribute("a", "condition", "diesel");
-    peer.splitText("a", "Flush", "t");
-    peer.undoEdit(change);
-    assertThat(peer.describeConflicts()).containsExactly("concurrent_split:a");
+  void undoOrRevertAlsoAppliesToLaterParts() {
+    for (String former : new String[] {null, "steam"}) {
+      for (boolean isRevert : List.of(false, true)) {
+        Peer peer = Scenario.createPeers(TREE, 1).getFirst();
+        peer.setAttribute("a", "condition", former);
+        String tree = peer.renderTree();
+        Id change = peer.setAttribute("a", "condition", "diesel");
+        Id firstSplit = peer.splitText("a", "Flush", "t");
+        Id secondSplit = peer.splitText("t", "Vent", "u");
+        Id undo = isRevert ? peer.revertEdits(change) : peer.undoEdit(change);
+        assertConditions(peer, former);
+        Id redo = peer.undoEdit(undo);
+        assertConditions(peer, "diesel");
+        peer.undoEdit(redo);
+        assertConditions(peer, former);
+        peer.undoEdit(secondSplit);
+        peer.undoEdit(firstSplit);
+        assertThat(peer.renderTree()).isEqualTo(tree);
+        assertThat(peer.describeConflicts()).isEmpty();
+      }
+    }
+  }
+
+  private static void assertConditions(Peer peer, String expected) {
+    assertThat(List.of("a", "t", "u"))
+        .extracting(label -> peer.getNode(label).attributes().get("condition"))
+        .containsOnly(expected);
+    assertThat(peer.describeConflicts()).isEmpty();
+  }
+
+  @Test
+  void undoThatMissesAConcurrentPartIsListed() {
+    List<Peer> peers = Scenario.createPeers(TREE, 2);
+    Id change = peers.getFirst().setAttribute("a", "condition", "diesel");
+    Peer.synchronize(peers);
+    peers.getLast().splitText("a", "Flush", "t");
+    peers.getFirst().undoEdit(change);
+    Peer.synchronize(peers);
+    assertThat(peers.getFirst().describeConflicts()).containsExactly("concurrent_split:a");
   }
 
   @Test

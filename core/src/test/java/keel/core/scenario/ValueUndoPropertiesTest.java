@@ -8,7 +8,6 @@ import java.util.Random;
 import keel.core.Id;
 import keel.core.history.UnseenChanges;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Changes, undos, redos and reverts that each leave a value never merge to no value. */
 class ValueUndoPropertiesTest {
@@ -23,7 +22,7 @@ class ValueUndoPropertiesTest {
 
   @Test
   void historiesThatOnceLostAValuePass() {
-    List.of(2600, 2672, 3395, 6364, 7068, 8070, 17194, 18956, 19092)
+    List.of(2600, 2672, 3218, 3395, 6364, 7068, 8070, 11295, 17194, 18956, 19092, 127438, 141770)
         .forEach(ValueUndoPropertiesTest::runHistory);
   }
 
@@ -68,6 +67,21 @@ class ValueUndoPropertiesTest {
   }
 
   @Test
+  void hiddenValueDoesNotReturnWhenItsRetractionIsPruned() {
+    List<Peer> peers = Scenario.createPeers("R(a)", 2);
+    Peer remover = peers.getFirst();
+    remover.setAttribute("a", "condition", "H-101");
+    Peer.synchronize(peers);
+    remover.setAttribute("a", "condition", null);
+    peers.getLast().undoEdit(peers.getLast().setAttribute("a", "condition", "H-102"));
+    Peer.synchronize(peers);
+    for (int count = 0; count < 40; count++) {
+      remover.setAttribute("a", "role", "role " + count);
+      assertThat(getCondition(remover)).isEmpty();
+    }
+  }
+
+  @Test
   void editThatIsRevertedAtOnceChangesNoResult() {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       runHistoryWithRemovals(seed);
@@ -76,9 +90,9 @@ class ValueUndoPropertiesTest {
 
   /** See journal/bugs/undone-revert-removes-attribute.md. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void undoneRevertRevealsNoValueAfterSeveralRemovals() {
-    runHistoryWithRemovals(4092);
+    List.of(815, 1124, 4092, 10138, 15018, 18039, 25470, 27413, 29428, 97829)
+.forEach(ValueUndoPropertiesTest::runHistoryWithRemovals);
   }
 
   /** A third peer makes one edit and reverts it, while two others set, remove and revert. */

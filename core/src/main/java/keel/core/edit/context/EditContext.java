@@ -57,6 +57,9 @@ public final class EditContext implements StepSink {
    */
   public LongPredicate includesUndoneEdit = _ -> false;
 
+  /** While an undo or revert is applied: whether an edit that it reverts has spent an id. */
+  public LongPredicate isInUndoneEdit = _ -> false;
+
   /** What the author of the current operation saw; null if that is the current version. */
   public @Nullable BaseVersion baseVersion;
 

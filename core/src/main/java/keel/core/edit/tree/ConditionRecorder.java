@@ -151,10 +151,10 @@ public record ConditionRecorder(EditContext edit, TreeResolver tree, @Nullable B
     } else if (formerPath == null
         || !hasSameConditions
         || isSplit
-        || (host.id != node.id && (hasRecords(host) || hasRecords(source)))
+        || (!node.isUndonePart() && host.id != node.id && (hasChange(host) || hasChange(source)))
         || !new LongOpenHashSet(listChangeIds(formerPath))
             .equals(new LongOpenHashSet(listChangeIds(path)))
-        || !ConditionConflicts.findSides(before, formerMembers).isEmpty()) {
+        || (!node.isUndonePart() && !ConditionConflicts.findSides(before, formerMembers).isEmpty())) {
       kindsById.put(holder, Kind.CHANGE);
     } else if (!node.isUndonePart()) {
       kindsById.putIfAbsent(holder, Kind.ARRIVAL);
@@ -168,6 +168,10 @@ public record ConditionRecorder(EditContext edit, TreeResolver tree, @Nullable B
   private static boolean wasJoined(Node node, NodeSource before) {
     Node former = before.findFetchedNode(node.id);
     return former != null && !former.isUndonePart();
+  }
+
+  private static boolean hasChange(Node node) {
+    return !ConditionRecord.listRecords(node, Kind.CHANGE).isEmpty();
   }
 
   private static boolean hasRecords(@Nullable Node node) {

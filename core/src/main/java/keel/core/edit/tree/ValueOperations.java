@@ -20,6 +20,7 @@ import keel.core.state.Node;
 import keel.core.state.PackedIds;
 import keel.core.state.Retractions;
 import keel.core.table.ColumnPins;
+import keel.core.tree.Joins;
 import org.jspecify.annotations.Nullable;
 
 /** Relabel and set attribute: the operations that replace the values that they saw. */
@@ -58,7 +59,7 @@ public final class ValueOperations {
       values.add(new Entry.Value(PackedIds.NONE, kind, edit.timestamp, name, value));
     }
     recordScope(node, kind, name, false);
-    replaceValues(node, kind, name, before, values, /* isUndo= */ false);
+    replaceValues(node, kind, name, before, values, null);
   }
 
   /**
@@ -82,8 +83,7 @@ public final class ValueOperations {
         !subtractValues(
                 subtractValues(current, change.after()), added.isEmpty() ? List.of() : fallbacks)
             .isEmpty();
-    // A concurrent change can hide a value that an undo has restored; a later one removes its
-    // entry.
+    // A concurrent change can hide a value that an undo has restored.
     boolean isHidden =
         !hasOthers && added.stream().anyMatch(value -> node.findEntry(value.id()) >= 0);
     if (added.isEmpty() ? hasOthers : result.size() == current.size() && !isHidden) {
@@ -102,6 +102,10 @@ public final class ValueOperations {
     if (result.isEmpty()) { // A concurrent redo has removed the value to fall back to.
       change.before().stream().filter(Entry.Value::isInitial).limit(1).forEach(result::add);
     }
+    if (result.isEmpty() && !change.before().isEmpty()) {
+      return false; // Someone has withdrawn the values beside which the change added its own.
+    }
+    List<Node> parts = listPartsWithCopy(node, sample);
     recordScope(node, sample.kind(), sample.name(), true);
     // A restored value gets a new entry, as a concurrent edit can remove the present one.
     for (Entry.Value value : current) {
@@ -109,7 +113,7 @@ public final class ValueOperations {
         copies.removeEntry(node, value);
       }
     }
-    replaceValues(node, sample.kind(), sample.name(), current, result, /* isUndo= */ true);
+    replaceValues(node, sample.kind(), sample.name(), current, result, change);
     // A redo retracts the values that it replaces, which nobody has thereby rejected.
     if (current.stream()
         .noneMatch(value -> value.id() == value.origin() && hasOrigin(added, value.origin()))) {
@@ -127,7 +131,49 @@ public final class ValueOperations {
     edit.inverses.set(
         edit.inverses.size() - 1,
         new Inverse.RevertValues(node.id, current, listValues(node, sample.kind(), sample.name())));
+    String value = parts.isEmpty() ? null : NodeViews.getAttributes(node).get(sample.name());
+    for (Node part : parts) {
+      if (!Objects.equals(value, NodeViews.getAttributes(part).get(sample.name()))) {
+        setAttribute(part, sample.name(), value);
+      }
+    }
     return true;
+  }
+
+  /** Returns the parts that have the attribute of {@code sample} only through its latest change. */
+  private List<Node> listPartsWithCopy(Node node, Entry.Value sample) {
+    String name = sample.name();
+    return sample.kind() != EntryKind.ATTRIBUTE || !AttributeScopes.appliesToParts(name)
+        ? List.of()
+        : AttributeScopes.listInheritingParts(edit.nodes, node, name).stream()
+            .filter(part -> part.isPart() && !Joins.wasJoined(edit.nodes, part))
+            .filter(part -> part.getFamily(part.getSplitKind()) == node.getFamily(part.getSplitKind()))
+            .filter(part -> !AttributeScopes.listDifferences(node, part).contains(name))
+            .toList();
+  }
+
+  /**
+   * Revokes the retractions and revocations that the undone edit has written for {@code change}, so
+   * the two edits together hide and show nothing, whatever is concurrent with them.
+   */
+  private void revokeUndoneEntries(Node node, Entry.Value sample, Inverse.RevertValues change) {
+    List<Entry.Value> values = new ArrayList<>(node.getList(sample.kind()));
+    values.removeIf(value -> !value.name().equals(sample.name()));
+    values.addAll(change.before());
+    values.addAll(change.after());
+    List<Entry.Retraction> all = node.getList(EntryKind.RETRACTION);
+    List<Entry.Retraction> entries = new ArrayList<>(all);
+    entries.removeIf(each -> !hasOrigin(values, each.origin()));
+    for (int index = 0; index < entries.size(); index++) {
+      entries.addAll(Retractions.listRevocations(entries.get(index), all));
+    }
+    entries.removeIf(each -> !edit.isInUndoneEdit.test(each.id()) || !Retractions.isInEffect(each, all));
+    for (Entry.Retraction each : entries) {
+      List<Entry.Retraction> present = node.getList(EntryKind.RETRACTION);
+      if (Retractions.isInEffect(each, present)) {
+        toggleEffect(node, each, present);
+      }
+    }
   }
 
   /**
@@ -140,14 +186,16 @@ public final class ValueOperations {
       String name,
       List<Entry.Value> before,
       List<Entry.Value> values,
-      boolean isUndo) {
+      Inverse.@Nullable RevertValues undone) {
+    boolean isUndo = undone != null;
     boolean isRemoval = values.isEmpty() && !before.isEmpty();
     List<Entry.Value> retracted = new ArrayList<>(1);
     for (Entry.Value entry : node.<Entry.Value>getList(kind)) {
-      // An undo leaves the retracted values, to which a later undo may return.
+      // A retracted value stays, as a revert would take it for one that this author saw.
       if (entry.name().equals(name)
           && !hasOrigin(values, entry.origin())
-          && (isRemoval || hasOrigin(values, PackedIds.NONE) || before.contains(entry))) {
+          && (before.contains(entry)
+              || (entry.isLayout() && (isRemoval || hasOrigin(values, PackedIds.NONE))))) {
         copies.removeEntry(node, entry);
         // An attribute's new value can be removed later, which would uncover a restored one.
         // A restored side of a conflict would reopen that.
@@ -162,12 +210,6 @@ public final class ValueOperations {
         }
       }
     }
-    for (Entry.Value value : retracted) {
-      pruneRetractions(node);
-      if (!(isUndo && repeatRemoval(node, value, !values.isEmpty()))) {
-        retractValue(node, value, !values.isEmpty());
-      }
-    }
     // Of equal timestamps, the later id is shown.
     List<Entry.Value> kept = new ArrayList<>(before);
     kept.removeIf(value -> node.findEntry(value.id()) < 0);
@@ -175,6 +217,23 @@ public final class ValueOperations {
       if (!hasOrigin(kept, value.origin())) {
         kept.add(value);
         insertValue(node, value, before.isEmpty());
+      }
+    }
+    List<Entry.Value> changed = subtractValues(values, before);
+    changed.addAll(subtractValues(before, values));
+    if (undone != null && !changed.isEmpty() && !changed.getFirst().isLayout()) {
+      revokeUndoneEntries(node, changed.getFirst(), undone);
+    }
+    // The undo of a first value is a removal, also beside a concurrent value.
+    boolean isLinked = !values.isEmpty() && (undone == null || !undone.before().isEmpty());
+    for (Entry.Value value : retracted) {
+      pruneRetractions(node);
+      if (isUndo && Retractions.isRetracted(value, node.getList(EntryKind.RETRACTION))) {
+        if (values.isEmpty()) {
+          keepSplitsForRemoval(node, value, edit.getLatestId());
+        }
+      } else if (!(isUndo && repeatRemoval(node, value, isLinked))) {
+        retractValue(node, value, isLinked);
       }
     }
     removeRetractions(node, values, edit::isByUndoingAuthor);
@@ -311,7 +370,7 @@ public final class ValueOperations {
         .anyMatch(part -> !value.value().equals(NodeViews.getAttributes(part).get(value.name())));
   }
 
-  /** A revocation leaves only with its retraction, as that would be in effect again. */
+  /** A revocation leaves only with its retraction, and that with the values which it hides. */
   private void pruneRetractions(Node node) {
     for (Entry.Retraction oldest : node.<Entry.Retraction>getList(EntryKind.RETRACTION)) {
       List<Entry.Retraction> all = node.getList(EntryKind.RETRACTION);
@@ -319,6 +378,10 @@ public final class ValueOperations {
         return;
       }
       if (all.stream().noneMatch(each -> each.id() == oldest.origin())) {
+        List<Entry.Value> hidden = new ArrayList<>(node.getList(EntryKind.LABEL));
+        hidden.addAll(node.getList(EntryKind.ATTRIBUTE));
+        hidden.removeIf(value -> !oldest.hidesValue(value) || node.getValues(value.kind()).contains(value));
+        hidden.forEach(value -> copies.removeEntry(node, value));
         removeRetraction(node, oldest);
       }
     }
