@@ -35,7 +35,8 @@ public record Arrival(Kind kind, Node node, LongList ids, List<ConditionRecord> 
   enum Kind {
     POSITION,
     JOIN,
-    WORDS
+    WORDS,
+    UNREVIEWED
   }
 
   /** Returns the position of the first of {@code members}, then their joins and their words. */
@@ -46,7 +47,14 @@ public record Arrival(Kind kind, Node node, LongList ids, List<ConditionRecord> 
       arrivals.add(ofPosition(nodes, host));
     }
     members.subList(1, members.size()).forEach(member -> arrivals.add(ofPosition(nodes, member)));
-    members.forEach(member -> addWords(nodes, member, arrivals));
+    for (Node member : members) {
+      addWords(nodes, member, arrivals);
+      for (ConditionRecord record :
+          ConditionRecord.listRecords(member, ConditionRecord.Kind.UNREVIEWED)) {
+        arrivals.add(
+            new Arrival(Kind.UNREVIEWED, member, LongList.of(record.id()), List.of(record)));
+      }
+    }
     return arrivals;
   }
 
@@ -90,7 +98,8 @@ public record Arrival(Kind kind, Node node, LongList ids, List<ConditionRecord> 
 
   /** A context lacks the record's own site, of which a delayed request has not seen every id. */
   private static boolean isRecordOfPosition(ConditionRecord record, LongList ids) {
-    return record.kind() != ConditionRecord.Kind.TYPING
+    return (record.kind() == ConditionRecord.Kind.ARRIVAL
+            || record.kind() == ConditionRecord.Kind.CHANGE)
         && ids.longStream()
             .allMatch(
                 id ->
@@ -160,6 +169,16 @@ public record Arrival(Kind kind, Node node, LongList ids, List<ConditionRecord> 
             .orElse(null);
   }
 
+  /** Returns whether all the content of {@link #node} has arrived. */
+  boolean isWholeNode() {
+    return kind == Kind.POSITION || kind == Kind.JOIN;
+  }
+
+  /** Returns whether an author who put it there had seen {@code change}. */
+  boolean isAfter(ConditionRecord change) {
+    return records.stream().anyMatch(record -> record.coversRecord(change));
+  }
+
   boolean isCoveredBy(ConditionRecord change) {
     for (int index = 0; index < ids.size(); index++) {
       if (!change.coversId(ids.getLong(index))) {
@@ -174,6 +193,7 @@ public record Arrival(Kind kind, Node node, LongList ids, List<ConditionRecord> 
         switch (kind) {
           case JOIN -> Conflict.Action.JOIN;
           case WORDS -> Conflict.Action.INSERT;
+          case UNREVIEWED -> Conflict.Action.MOVE;
           case POSITION ->
               ids.size() == 1 && node.placement.kind() == EntryKind.INITIAL
                   ? Conflict.Action.INSERT

@@ -31,10 +31,14 @@ public record ConditionRecord(
     /** For the position of this node. */
     ARRIVAL,
     /** For all that the context covers in the subtree of this node. */
-    CHANGE
+    CHANGE,
+    /** For content that had an open conflict when a split or join gave it to this node. */
+    UNREVIEWED
   }
 
-  /** Stands for the conditions that a delayed request saw before a change. No path has it. */
+  /**
+   * Stands for other conditions than the present ones, such as those that a delayed request saw.
+   */
   public static final int UNKNOWN_HASH = (1 << 28) - 1;
 
   private static final int KIND_BITS = 2;

@@ -115,9 +115,9 @@ class ConditionWorkload extends StructureWorkload {
   private static Violation findViolation(View view, List<Action> actions, String word) {
     Set<String> present = readConditions(view, word);
     Set<String> seen = new HashSet<>();
-    actions.stream()
-        .filter(action -> choosesConditions(action, word))
-        .forEach(action -> seen.addAll(readConditions(action.after(), word)));
+    List<Action> choices =
+        actions.stream().filter(action -> choosesConditions(action, word)).toList();
+    choices.forEach(action -> seen.addAll(readConditions(action.after(), word)));
     if (!seen.containsAll(present)) {
       return new Violation("unseen condition", word + " " + present);
     }
@@ -127,11 +127,16 @@ class ConditionWorkload extends StructureWorkload {
       added.removeAll(present);
       if ((action.getOriginal().kind() != Kind.RELABEL || leavesMarkedNode(actions, action, word))
           && action.before().showsWord(word)
-          && present.equals(readConditions(action.before(), word))) {
-        continue; // The word has the conditions that it had without this action.
+          && present.containsAll(readConditions(action.before(), word))) {
+        continue; // The action has no effect on the word, which keeps its conditions.
       }
       for (String value : added) {
-        if (actions.stream().noneMatch(other -> removesCondition(other, action, word, value))) {
+        if (actions.stream().noneMatch(other -> removesCondition(other, action, word, value))
+            && choices.stream()
+                .noneMatch(
+                    later ->
+                        later.after().contains(action)
+                            && !readConditions(later.after(), word).contains(value))) {
           return new Violation("lost condition", word + " " + value);
         }
       }
@@ -156,25 +161,19 @@ class ConditionWorkload extends StructureWorkload {
 
   /** Returns whether {@code action} has written, restored, marked or moved {@code word}. */
   private static boolean choosesConditions(Action action, String word) {
-    Kind kind = action.getOriginal().kind();
+    List<Id> path = action.after().getWordPath(word);
     if (!action.after().showsWord(word) || action.kind() == Kind.SPLIT) {
       return false;
     }
     return !action.before().isLiveWord(word)
-        || !action.before().getWordPath(word).equals(action.after().getWordPath(word))
         || !readConditions(action.before(), word).equals(readConditions(action.after(), word))
-        || (kind != Kind.TYPE
-            && kind != Kind.INSERT
-            && (action.after().getWordPath(word).contains(action.node())
-                || (kind == Kind.JOIN && isJoinedWith(action, word))));
-  }
-
-  private static boolean isJoinedWith(Action join, String word) {
-    NodeView joined = join.before().findNode(join.node());
-    return joined != null
-        && View.splitWords(joined.text()).stream()
-            .anyMatch(
-                other -> join.after().getWordPath(other).equals(join.after().getWordPath(word)));
+        || switch (action.getOriginal().kind()) {
+          case TYPE, INSERT, SPLIT -> false;
+          case JOIN ->
+              action.kind() == Kind.UNDO && !path.equals(action.before().getWordPath(word));
+          default ->
+              path.contains(action.node()) || !path.equals(action.before().getWordPath(word));
+        };
   }
 
   /** A concurrent command that positions {@code word} keeps it from the condition too. */
@@ -190,13 +189,17 @@ class ConditionWorkload extends StructureWorkload {
             && other.getOriginal().kind() != Kind.SPLIT);
   }
 
-  /** Returns whether a node with {@code word} has a conflict of conditions, or had another one. */
+  /**
+   * Returns whether a node with {@code word} has a conflict of conditions, or had one of positions
+   * or attributes, or the word is in a side.
+   */
   private boolean isListed(View view, String word) {
-    if (view.conflicts.stream()
-        .anyMatch(
-            conflict ->
-                conflict.kind() == Conflict.Kind.CONCURRENT_CONDITION
-                    && view.getWordPath(word).contains(conflict.node()))) {
+    if (view.listSideWords().contains(word)
+        || view.conflicts.stream()
+            .anyMatch(
+                conflict ->
+                    conflict.kind() == Conflict.Kind.CONCURRENT_CONDITION
+                        && view.getWordPath(word).contains(conflict.node()))) {
       return true;
     }
     List<View> views = new ArrayList<>(List.of(view));

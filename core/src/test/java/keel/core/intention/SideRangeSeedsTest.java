@@ -52,6 +52,23 @@ class SideRangeSeedsTest {
   }
 
   @Test
+  void changeThatSawContentElsewhereIsNoWitness() {
+    assertHistoriesPass(WorkloadType.CONDITIONS, ClockMode.LIVE, 300753, 301378);
+    assertHistoriesPass(WorkloadType.TYPED_CONDITIONS, ClockMode.LIVE, 975, 302822, 305494);
+  }
+
+  @Test
+  void splitOrItsUndoClosesNoConflictOfConditions() {
+    assertHistoriesPass(WorkloadType.CONDITIONS, ClockMode.LIVE, 300336, 306450, 308420);
+    assertHistoriesPass(WorkloadType.TYPED_CONDITIONS, ClockMode.LIVE, 630, 305511, 305872);
+  }
+
+  @Test
+  void markThatIsRevertedDuringTheUndoOfASplitIsRevertedInItsPart() {
+    assertHistoriesPass(WorkloadType.CONDITIONS, ClockMode.LIVE, 91002269);
+  }
+
+  @Test
   @ExpectedToFail(value = "the paragraphs are not adjacent", withExceptions = AssertionError.class)
   void separationFromAMovedHostIsUndone() {
     assertHistoriesPass(WorkloadType.NESTING, ClockMode.LIVE, 92004699);

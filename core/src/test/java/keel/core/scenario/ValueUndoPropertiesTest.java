@@ -92,7 +92,7 @@ class ValueUndoPropertiesTest {
   @Test
   void undoneRevertRevealsNoValueAfterSeveralRemovals() {
     List.of(815, 1124, 4092, 10138, 15018, 18039, 25470, 27413, 29428, 97829)
-.forEach(ValueUndoPropertiesTest::runHistoryWithRemovals);
+        .forEach(ValueUndoPropertiesTest::runHistoryWithRemovals);
   }
 
   /** A third peer makes one edit and reverts it, while two others set, remove and revert. */

@@ -6,7 +6,9 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import keel.core.ArchiveUnavailableException;
 import keel.core.Conflict;
 import keel.core.conflict.Arrival;
@@ -25,6 +27,7 @@ import keel.core.state.Node;
 import keel.core.state.NodeSource;
 import keel.core.state.NodeTable;
 import keel.core.state.PackedIds;
+import keel.core.tree.ChildLists;
 import keel.core.tree.Joins;
 import keel.core.tree.TreeResolver;
 import org.jspecify.annotations.Nullable;
@@ -82,7 +85,9 @@ public record ConditionRecorder(EditContext edit, TreeResolver tree, @Nullable B
     LongList seenIds = listChangeIds(path);
     int hash =
         seenIds.removeIf((long id) -> !isSeen(id)) ? ConditionRecord.UNKNOWN_HASH : path.hash;
-    if (hash == (latest == null ? 0 : latest.hash())) {
+    if (latest == null
+        ? path.isEmpty()
+        : hash == latest.hash() && seenIds.longStream().allMatch(latest::coversId)) {
       return;
     }
     if (records.size() >= MIN_PRUNED_COUNT) {
@@ -120,13 +125,16 @@ public record ConditionRecorder(EditContext edit, TreeResolver tree, @Nullable B
   /** {@code positioned} has the nodes that were placed, split off, joined or merged back. */
   void recordPositions(List<Node> positioned, NodeSource before) {
     Map<Long, Kind> kindsById = new TreeMap<>(edit.sites::compareIds);
+    Set<Long> unreviewedIds = new TreeSet<>(edit.sites::compareIds);
     for (Node node : positioned) {
-      selectRecords(node, before, kindsById);
+      selectRecords(node, before, kindsById, unreviewedIds);
     }
     kindsById.forEach((id, kind) -> writeRecord(edit.nodes.getNode(id), kind));
+    unreviewedIds.forEach(id -> writeRecord(edit.nodes.getNode(id), Kind.UNREVIEWED));
   }
 
-  private void selectRecords(Node node, NodeSource before, Map<Long, Kind> kindsById) {
+  private void selectRecords(
+      Node node, NodeSource before, Map<Long, Kind> kindsById, Set<Long> unreviewedIds) {
     Node host = findHost(edit.nodes, node);
     ConditionPath path = host.state.isVisible() ? findPath(edit.nodes, host) : null;
     if (path == null) {
@@ -134,7 +142,10 @@ public record ConditionRecorder(EditContext edit, TreeResolver tree, @Nullable B
     }
     Node source = findSource(node, before);
     ConditionPath formerPath = source == null ? path : findPath(before, source);
-    if (formerPath != null && formerPath.isEmpty() && path.isEmpty() && !hasRecords(source)) {
+    if (formerPath != null
+        && formerPath.isEmpty()
+        && path.isEmpty()
+        && (source == null || ConditionRecord.listRecords(source).isEmpty())) {
       return;
     }
     long holder = node.isUndonePart() ? host.id : node.id;
@@ -142,40 +153,71 @@ public record ConditionRecorder(EditContext edit, TreeResolver tree, @Nullable B
       kindsById.putIfAbsent(holder, Kind.ARRIVAL);
       return;
     }
-    List<Node> formerMembers = Joins.listMembers(before, source);
-    boolean isSplit = source.id != node.id && node.isPart() && !wasJoined(node, before);
+    boolean isSplit = node.isPart() && !wasPresent(node, before);
     boolean hasSameConditions =
         formerPath != null && source.state.isVisible() && formerPath.hash == path.hash;
-    if (isSplit && hasSameConditions && formerMembers.size() == 1 && !hasNewTarget(node)) {
+    if (isSplit
+        && hasSameConditions
+        && Joins.listMembers(before, source).size() == 1
+        && !hasNewTarget(node)) {
       copyRecords(source, node);
-    } else if (formerPath == null
-        || !hasSameConditions
-        || isSplit
-        || (!node.isUndonePart() && host.id != node.id && (hasChange(host) || hasChange(source)))
-        || !new LongOpenHashSet(listChangeIds(formerPath))
-            .equals(new LongOpenHashSet(listChangeIds(path)))
-        || (!node.isUndonePart() && !ConditionConflicts.findSides(before, formerMembers).isEmpty())) {
-      kindsById.put(holder, Kind.CHANGE);
-    } else if (!node.isUndonePart()) {
-      kindsById.putIfAbsent(holder, Kind.ARRIVAL);
+      return;
     }
+    boolean isMerged = host.id != node.id;
+    boolean hasSameWitnesses =
+        formerPath != null
+            && hasSameConditions
+            && !isSplit
+            && new LongOpenHashSet(listChangeIds(formerPath))
+                .equals(new LongOpenHashSet(listChangeIds(path)));
+    if (hasSameWitnesses && node.isUndonePart() && !hasRecords(source, Kind.UNREVIEWED)) {
+      return;
+    }
+    boolean hadConflict = hasConflict(before, source);
+    if (hasSameWitnesses && !hadConflict && !(isMerged && hasRecords(source, Kind.CHANGE))) {
+      kindsById.putIfAbsent(holder, Kind.ARRIVAL);
+      return;
+    }
+    kindsById.put(holder, Kind.CHANGE);
+    // The record covers the whole subtree, but the author of a split or join reviews no conflict.
+    if (isSplit || isMerged) {
+      addConflicts(before, source, holder, unreviewedIds);
+    }
+    Node formerHost = isMerged ? before.findVisibleNode(host.id) : null;
+    if (formerHost != null) {
+      addConflicts(before, formerHost, holder, unreviewedIds);
+    }
+  }
+
+  /** Adds the descendants of {@code root} that have a conflict, and {@code heir} for its own. */
+  private static void addConflicts(NodeSource nodes, Node root, long heir, Set<Long> ids) {
+    for (LongArrayList stack = LongArrayList.of(root.id); !stack.isEmpty(); ) {
+      Node node = nodes.findVisibleNode(stack.popLong());
+      if (node != null) {
+        if (hasConflict(nodes, node)) {
+          ids.add(node.id == root.id ? heir : node.id);
+        }
+        ChildLists.pushChildren(node, stack);
+      }
+    }
+  }
+
+  private static boolean hasConflict(NodeSource nodes, Node node) {
+    return node.state.isVisible()
+        && !ConditionConflicts.findSides(nodes, Joins.listMembers(nodes, node)).isEmpty();
   }
 
   private boolean hasNewTarget(Node node) {
     return node.placement.kind() == EntryKind.TARGET && edit.isNew(node.placement.id());
   }
 
-  private static boolean wasJoined(Node node, NodeSource before) {
+  private static boolean wasPresent(Node node, NodeSource before) {
     Node former = before.findFetchedNode(node.id);
     return former != null && !former.isUndonePart();
   }
 
-  private static boolean hasChange(Node node) {
-    return !ConditionRecord.listRecords(node, Kind.CHANGE).isEmpty();
-  }
-
-  private static boolean hasRecords(@Nullable Node node) {
-    return node != null && !ConditionRecord.listRecords(node).isEmpty();
+  private static boolean hasRecords(Node node, Kind kind) {
+    return !ConditionRecord.listRecords(node, kind).isEmpty();
   }
 
   /** Returns the node that showed the content of {@code node} before, or null for new content. */
@@ -209,7 +251,7 @@ public record ConditionRecorder(EditContext edit, TreeResolver tree, @Nullable B
       return;
     }
     LongList ids = listChangeIds(path);
-    boolean hasSeenPath = !ids.removeIf((long id) -> !isSeen(id));
+    boolean hasSeenPath = !ids.removeIf((long id) -> !isSeen(id)) && kind != Kind.UNREVIEWED;
     LongList content = new LongArrayList(Arrival.ofPosition(edit.nodes, node).ids());
     if (kind == Kind.CHANGE) {
       // The highest id of a site may be one that a delayed request did not see.
@@ -232,7 +274,10 @@ public record ConditionRecorder(EditContext edit, TreeResolver tree, @Nullable B
 
   private List<ConditionRecord> listReplacedRecords(Node node, Kind kind) {
     return ConditionRecord.listRecords(node).stream()
-        .filter(each -> isSeen(each.id()) && (each.kind() == kind || each.kind() == Kind.ARRIVAL))
+        .filter(
+            each ->
+                isSeen(each.id())
+                    && (each.kind() == kind || (kind == Kind.CHANGE && each.kind() != Kind.TYPING)))
         .toList();
   }
 

@@ -147,7 +147,8 @@ public final class ValueOperations {
         ? List.of()
         : AttributeScopes.listInheritingParts(edit.nodes, node, name).stream()
             .filter(part -> part.isPart() && !Joins.wasJoined(edit.nodes, part))
-            .filter(part -> part.getFamily(part.getSplitKind()) == node.getFamily(part.getSplitKind()))
+            .filter(
+                part -> part.getFamily(part.getSplitKind()) == node.getFamily(part.getSplitKind()))
             .filter(part -> !AttributeScopes.listDifferences(node, part).contains(name))
             .toList();
   }
@@ -167,7 +168,8 @@ public final class ValueOperations {
     for (int index = 0; index < entries.size(); index++) {
       entries.addAll(Retractions.listRevocations(entries.get(index), all));
     }
-    entries.removeIf(each -> !edit.isInUndoneEdit.test(each.id()) || !Retractions.isInEffect(each, all));
+    entries.removeIf(
+        each -> !edit.isInUndoneEdit.test(each.id()) || !Retractions.isInEffect(each, all));
     for (Entry.Retraction each : entries) {
       List<Entry.Retraction> present = node.getList(EntryKind.RETRACTION);
       if (Retractions.isInEffect(each, present)) {
@@ -380,7 +382,8 @@ public final class ValueOperations {
       if (all.stream().noneMatch(each -> each.id() == oldest.origin())) {
         List<Entry.Value> hidden = new ArrayList<>(node.getList(EntryKind.LABEL));
         hidden.addAll(node.getList(EntryKind.ATTRIBUTE));
-        hidden.removeIf(value -> !oldest.hidesValue(value) || node.getValues(value.kind()).contains(value));
+        hidden.removeIf(
+            value -> !oldest.hidesValue(value) || node.getValues(value.kind()).contains(value));
         hidden.forEach(value -> copies.removeEntry(node, value));
         removeRetraction(node, oldest);
       }
