@@ -507,6 +507,22 @@ class HullFilterTest {
         .allSatisfy((_, text) -> assertThat(text).contains("[Not for hull H2]"));
   }
 
+  @Test
+  void stepWithWordsThatDidNotSeeItsMarkIsKeptUntilTheDismissal() throws Exception {
+    Document document = importChapter("<procedure><step><para>Drain.</para></step></procedure>");
+    Id paragraph = SourceFixture.listIds(document, "para").getFirst();
+    Id seen = applyEdit(document, new Operation.Splice(paragraph, 0, 0, "Stop. ", null)).getId();
+    markNode(document, SourceFixture.listIds(document, "step").getFirst(), "H1");
+    Operation splice = new Operation.Splice(paragraph, 0, 0, "Lock it. ", null);
+    document
+        .prepareEdit("", List.of(splice, new Operation.Base(List.of(seen), Map.of())), 0)
+        .commit();
+
+    assertThat(exportText(document, ExportFormat.HTML)).contains("Lock it.");
+    applyEdit(document, new Operation.Dismiss(document.listConflicts().getFirst().id()));
+    assertThat(exportText(document, ExportFormat.HTML)).doesNotContain("Lock it.");
+  }
+
   private static boolean isForOtherHulls(List<NodeView> path) {
     return path.stream().anyMatch(node -> "H1".equals(node.attributes().get("condition")));
   }

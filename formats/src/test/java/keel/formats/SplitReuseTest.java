@@ -121,4 +121,27 @@ class SplitReuseTest {
             SourceFixture.printText(SourceFixture.reimportArchive(document, directory, "a.dita")))
         .endsWith("Reuse 1. " + expected);
   }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itemOrPartThatLeavesTheParentOfItsRangeIsNoted(boolean isSplit) throws IOException {
+    String body =
+        "<ol><li id='s'>Stop</li><li>Lock Vent</li><li id='o'>Open</li></ol><ul><li>Log</li></ul>"
+            + "<p>Reuse</p><ol><li conref='#a/s' conrefend='#a/o'/></ol>";
+    Document document = importSources(directory, "a.dita", formatTopic("a", body));
+    if (isSplit) {
+      applyEdit(document, new Operation.SplitText(listIds(document, "li").get(1), 5, null));
+    }
+    Id item = listIds(document, "li").get(isSplit ? 2 : 1);
+    Id reference = listIds(document, "li").getLast();
+    String note = "[moved out of the reused range: 1 item]";
+
+    applyEdit(document, new Operation.Move(item, listIds(document, "li").get(0), Position.LAST));
+    assertThat(printText(document)).doesNotContain(note);
+    applyEdit(document, new Operation.Move(item, listIds(document, "ul").get(0), Position.LAST));
+    assertThat(printText(document)).contains("Reuse 1. " + note + " Stop");
+    String end = document.getNode(reference).attributes().get("conrefend");
+    applyEdit(document, new Operation.SetAttribute(reference, "conrefend", end));
+    assertThat(printText(document)).doesNotContain(note);
+  }
 }

@@ -3,14 +3,19 @@ package keel.core.view;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.AbstractList;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.RandomAccess;
+import java.util.function.Function;
+import java.util.stream.LongStream;
 import keel.core.DocumentView;
 import keel.core.Hashes;
 import keel.core.Id;
 import keel.core.NodeState;
 import keel.core.NodeStore;
+import keel.core.conflict.ConditionRecord;
+import keel.core.state.Boundaries;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.Node;
@@ -97,6 +102,56 @@ public class CachingView extends StateView {
   /** Returns whether the insert that created {@code id} also created its initial parent. */
   public final boolean isCreatedWithParent(Id id) {
     return OrderKeys.getInitialIndex(lookUp(id).getInitialPlacement().key()) >= 0;
+  }
+
+  /**
+   * Returns the visible ones of the siblings that one insert has created from {@code first} to
+   * {@code last}, and of their parts.
+   *
+   * @param known nodes that spare the search of all ids between the two, if they include the result
+   */
+  public final List<Id> listCreatedSiblings(Id first, Id last, List<Id> known) {
+    Entry.Placement start = lookUp(first).getInitialPlacement();
+    Entry.Placement end = lookUp(last).getInitialPlacement();
+    int firstIndex = OrderKeys.getInitialIndex(start.key());
+    int lastIndex = OrderKeys.getInitialIndex(end.key());
+    if (start.family() != end.family() || firstIndex < 0 || lastIndex < firstIndex) {
+      return List.of();
+    }
+    Function<LongStream, List<Node>> selectSiblings =
+        ids ->
+            ids.filter(id -> start.id() <= id && id <= end.id())
+                .mapToObj(nodes::findVisibleNode)
+                .filter(node -> node != null && node.getInitialPlacement().family() == end.family())
+                .toList();
+    List<Node> siblings = selectSiblings.apply(known.stream().mapToLong(header.sites::pack));
+    if (siblings.size() <= lastIndex - firstIndex) {
+      siblings = selectSiblings.apply(LongStream.rangeClosed(start.id(), end.id()));
+    }
+    List<Id> result = new ArrayList<>();
+    for (Node sibling : siblings) {
+      result.add(header.sites.unpack(sibling.id));
+      for (EntryKind kind : Boundaries.KINDS) {
+        for (Entry.Boundary boundary : sibling.getBoundaries(kind)) {
+          if (nodes.findVisibleNode(boundary.member()) != null) {
+            result.add(header.sites.unpack(boundary.member()));
+          }
+        }
+      }
+    }
+    return result;
+  }
+
+  /** Returns whether {@code moved} got its position after {@code holder} got its {@code name}. */
+  public final boolean isMovedSinceAttribute(Id moved, Id holder, String name) {
+    long timestamp = lookUp(moved).placement.timestamp();
+    return lookUp(holder).getValues(EntryKind.ATTRIBUTE).stream()
+        .noneMatch(value -> value.name().equals(name) && value.timestamp() > timestamp);
+  }
+
+  /** Returns false unless an edit has changed the conditions of the subtree of {@code id}. */
+  public final boolean hasConditionChange(Id id) {
+    return !ConditionRecord.listRecords(lookUp(id), ConditionRecord.Kind.CHANGE).isEmpty();
   }
 
   /** Returns the id of the move that is in effect for {@code id}, or null. */

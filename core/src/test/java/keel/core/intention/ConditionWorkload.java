@@ -78,6 +78,12 @@ class ConditionWorkload extends StructureWorkload {
   /** Counts the conflicts of conditions, and those in which each word keeps the rules. */
   @Override
   void checkResult(View view) {
+    for (Id node : view.nodes.keySet()) {
+      checkEqual(
+          "indexed conflicts",
+          authors.getFirst().document.getConflicts(node),
+          view.conflicts.stream().filter(conflict -> conflict.node().equals(node)).toList());
+    }
     List<Action> actions = history.listActions(view);
     for (Conflict conflict : view.conflicts) {
       if (conflict.kind() == Conflict.Kind.CONCURRENT_CONDITION) {

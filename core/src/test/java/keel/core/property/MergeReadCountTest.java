@@ -97,6 +97,38 @@ class MergeReadCountTest {
     assertThat(receiver.getTreeHash()).isEqualTo(author.getTreeHash());
   }
 
+  @Test
+  void listingAfterAnEditUnderAMarkReadsNoOtherSection() {
+    int sectionCount = 4000;
+    Id chapter =
+        insertNode(
+            insertNode(null, NodeContent.of("book", "", "")),
+            new NodeContent(
+                "chapter",
+                "",
+                "",
+                Map.of(),
+                List.of(),
+                Collections.nCopies(sectionCount, createSection())));
+    commitEdit(new Operation.SetAttribute(chapter, "condition", "H-101"));
+    List<Id> sections = author.getChildren(chapter);
+    Document receiver = openReceiver();
+    assertThat(receiver.createSnapshot().listConflicts()).isEmpty();
+    readCount.set(0);
+
+    for (Operation operation :
+        List.of(
+            new Operation.Splice(author.getChildren(sections.get(1)).getFirst(), 0, 0, "A ", null),
+            new Operation.Move(sections.getFirst(), chapter, Position.LAST),
+            new Operation.Insert(chapter, Position.FIRST, createSection()),
+            new Operation.Relabel(chapter, "Pumps"))) {
+      receiver.integrate(List.of(commitEdit(operation).getEdit()));
+      assertThat(receiver.createSnapshot().listConflicts()).isEmpty();
+    }
+
+    assertThat(readCount.get()).isLessThan(sectionCount / 10);
+  }
+
   /** Returns the only paragraph of each section. */
   private List<Id> createManual() {
     Id root =

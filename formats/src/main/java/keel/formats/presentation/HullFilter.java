@@ -1,13 +1,16 @@
 package keel.formats.presentation;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import keel.core.Conflict;
 import keel.core.Id;
 import keel.core.NodeView;
 import keel.core.table.Grid;
+import keel.core.view.CachingView;
 import keel.formats.xml.Reserved;
 import keel.formats.xml.Titles;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +25,9 @@ public final class HullFilter {
   private static final Set<String> DEFINITION_TYPES =
       Set.of("dd", "glossdef", "listItemDefinition", "pd");
 
+  /** A conflict within a larger subtree, such as a chapter, does not keep that for other hulls. */
+  private static final int MAX_KEPT_NODE_COUNT = 32;
+
   /** Null for a filter that excludes nothing. */
   public final @Nullable String hull;
 
@@ -31,6 +37,8 @@ public final class HullFilter {
 
   /** By table, the rows that a cell spanning several rows covers. */
   private final Map<Id, Set<Id>> spannedRowsByTable = ManualTree.createCache();
+
+  private final Map<Id, Boolean> unreviewedByNode = ManualTree.createCache();
 
   /** By DITA topic, the entry that prints it by reference. Null until it is needed. */
   private @Nullable Map<Id, NodeView> substituteEntries;
@@ -216,7 +224,30 @@ public final class HullFilter {
             .noneMatch(
                 conflict ->
                     conflict.attribute() != null
-                        && Hulls.CONDITION_ATTRIBUTES.contains(conflict.attribute()));
+                        && Hulls.CONDITION_ATTRIBUTES.contains(conflict.attribute()))
+        && !unreviewedByNode.computeIfAbsent(node.id(), this::hasUnreviewedDescendant);
+  }
+
+  /** Returns whether a small subtree has content whose conflict names a change of its root. */
+  private boolean hasUnreviewedDescendant(Id root) {
+    CachingView document = tree.getDocument();
+    if (!document.hasConditionChange(root)) {
+      return false;
+    }
+    List<Id> ids = new ArrayList<>(List.of(root));
+    for (int index = 0; index < ids.size(); index++) {
+      List<Id> children = document.getChildren(ids.get(index));
+      if (ids.size() + children.size() > MAX_KEPT_NODE_COUNT) {
+        return false;
+      }
+      ids.addAll(children);
+    }
+    return ids.stream()
+        .skip(1)
+        .flatMap(id -> document.getConflicts(id).stream())
+        .filter(conflict -> conflict.kind() == Conflict.Kind.CONCURRENT_CONDITION)
+        .flatMap(conflict -> conflict.sides().stream())
+        .anyMatch(side -> root.equals(side.target()));
   }
 
   /** The condition of a DITA topic does not apply to the map entries under its own. */

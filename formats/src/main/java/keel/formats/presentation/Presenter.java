@@ -692,10 +692,24 @@ public final class Presenter {
     } else if (reference.attributes().containsKey("conrefend") && listReusedRange(node).isEmpty()) {
       conditions += targets.describeMissing(reference.getAttribute("conrefend")) + " ";
     }
+    conditions += formatDepartedNodes(reference);
     conditions += references.formatKeyConditions(reference, "conkeyref");
     return node.text().isEmpty()
         ? new Presentation.Generated(conditions, "", null)
         : new Presentation.Generated(conditions + "[replaced by reused content: ", "]", null);
+  }
+
+  /** Whoever moves a step cannot see that a range reuses it, so the reuse says so. */
+  private String formatDepartedNodes(Markup reference) {
+    Targets.Target start =
+        reference.attributes().containsKey("conrefend") ? targets.findReused(reference) : null;
+    int count =
+        start == null
+            ? 0
+            : ReusedRanges.listDepartedNodes(tree, reference.holder(), start.node()).size();
+    return count == 0
+        ? ""
+        : "[moved out of the reused range: " + count + (count == 1 ? " item] " : " items] ");
   }
 
   private String findSeparator(NodeView node) {

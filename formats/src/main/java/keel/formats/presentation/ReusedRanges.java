@@ -2,11 +2,13 @@ package keel.formats.presentation;
 
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import keel.core.Id;
 import keel.core.MergeRules;
 import keel.core.NodeView;
+import keel.core.view.CachingView;
 import keel.formats.xml.DitaReferences;
 
 /** Resolves DITA's {@code conrefend}. See journal/bugs/moved-step-leaves-reused-range.md. */
@@ -47,6 +49,29 @@ public final class ReusedRanges {
       lastIndex++;
     }
     return siblings.subList(firstIndex, lastIndex + 1);
+  }
+
+  /**
+   * Returns the nodes that were imported in the range of {@code reference}, which begins at {@code
+   * start}, or split off one of those, and have been moved to another parent since its {@code
+   * conrefend} was set.
+   */
+  static List<NodeView> listDepartedNodes(ManualTree tree, NodeView reference, NodeView start) {
+    String endUri = reference.attributes().getOrDefault("conrefend", "");
+    List<Id> range = listRange(tree, start, endUri);
+    CachingView document = tree.getDocument();
+    if (range.isEmpty() || document.getRules().compareTo(MergeRules.FORMAT_5) < 0) {
+      return List.of();
+    }
+    Id end = range.stream().filter(id -> isEnd(tree, id, endUri)).findFirst().orElseThrow();
+    Set<Id> printed = new HashSet<>(range);
+    return document.listCreatedSiblings(start.id(), end, range).stream()
+        .filter(id -> !printed.contains(id))
+        .filter(id -> document.isMovedSinceAttribute(id, reference.id(), "conrefend"))
+        .map(tree::getNode)
+        .filter(node -> !Objects.equals(start.parent(), node.parent()))
+        .filter(node -> tree.listPath(node).stream().noneMatch(step -> printed.contains(step.id())))
+        .toList();
   }
 
   /** Returns whether the range has siblings that a DITA processor would omit. */
