@@ -2,61 +2,58 @@
 
 ## Problem
 
-A hull mark applies to a whole subtree, and to all text that is joined to a paragraph. Independent testers (models) found six ways in which a move, join, split or undo
-changed the hulls of a text silently. The intention checker had no attributes, so it saw none.
+A hull mark applies to a whole subtree, and to all text that is joined to a paragraph. The invariant: the hulls of a text change only if someone who saw that text marks or moves it, or a conflict is listed.
 
-The invariant: the hulls of a text change only if someone who saw that text marks or moves it, or a conflict is listed.
+The first design had three rules: for positioned nodes, for joins, and for typed words. The last ran on the marked node and searched at most 32 nodes.
+Each independent tester (a model) found [further silent cases](bugs/typed-words-miss-hull-conflict.md), and the intention checker had no typing under marks.
 
-## Design
+## One rule
 
-An edit that changes the conditions of a subtree writes a *change* record on its root, with the highest ids in that subtree. An edit that positions a node under a condition
-writes an *arrival* record. Both cover the change records of the ancestors, and have a hash of their conditions. A positioned node is in conflict if an ancestor has a change
-that did not see it there, no record on the path has seen both, and the hash differs from the present one. Where no condition is near, an edit writes nothing.
-Earlier releases wrote no records, so their states get no new conflict.
+An *arrival* is content that an edit has put where it is: a node, a join, or the words of one site. A *record* says under which conditions an author saw something:
 
-Only `condition` and `product` count. With every attribute, each change of a chapter's `role` would conflict with all concurrent inserts in it.
+| Record | Written by | Covers |
+| --- | --- | --- |
+| Typing | The first key or restored word of a site in a text, under a path with other conditions or changes | That site's later characters |
+| Arrival | An insert, or a move between equal paths | The node's position |
+| Change | A mark, a dismissal, a restore, and a move or join between different paths | The highest ids in the subtree |
+| Unreviewed | A split or join that has to write a change over an open conflict | Nothing; it keeps the conflict open |
 
-## Options for finding the conflicts
+The *witnesses* of an arrival are its own record and the changes on its path that saw it there. It is a conflict if its latest witnesses saw other conditions than the present ones,
+and either the path has a change that no witness has seen, or no change is a witness (`Witnesses`). It is listed on the node that shows the content, and once for a subtree that arrived whole.
 
-Only the last was built; the others were rejected on paper.
+Where no condition is near, an edit writes nothing. Earlier releases wrote no records, so their states get no new conflict.
+Only `condition` and `product` count: with every attribute, each change of a chapter's `role` would conflict with all concurrent edits in it.
 
-| Option | Objection |
-| --- | --- |
-| The marked node searches its subtree | Each key in a marked chapter repeats that search, and the hull filter reads the conflicts of a marked ancestor for each reference. |
-| Each positioned node reads its ancestors, as a recorded read | Each change of a chapter repeats the searches of all its nodes, also in a manual without hulls. |
-| An unrecorded read, and `ConditionCandidates` walks the subtree of a changed node that is under a change record | Chosen. |
+## Options
 
-## Results and limits
+Only the chosen ones were built.
 
-The first version failed 7 of 1,500 histories of the new workload `conditions`. A context has only the highest id of each site, so a record that a marker wrote on the moved node itself
-seemed to have seen the move. Later runs found inserted and then joined or split nodes, and the undo of a split whose first part had been joined to another mark.
+| Question | Option | Objection |
+| --- | --- | --- |
+| Who lists it? | The marked node, as one conflict | Each key in a marked chapter repeats its search, and each read of its heading walks it. |
+| | The node with the content | Chosen. One mark can give many conflicts, and marking again closes them all. |
+| Had the typist seen the mark? | One acknowledgement for each site on the marked node | A busy chapter's record grows with each run of Keel on each computer. |
+| | The context of the text head | The next key replaces that head, and closes the conflict. |
+| | A record in the text | Chosen. Unused ones are pruned. |
+| How does the index find it? | Each search records its ancestors | A plain paragraph has no search, and a manual without hulls would pay too. |
+| | A walk of the subtree after any change of a node under a mark | The first design. A section's move walked its chapter. |
+| | A node with a record reads one narrow aspect of its ancestors; a walk after a change of that aspect finds the others | Chosen. |
 
-In a chapter of 21,000 nodes, on a busy machine and in CPU time, marking it took 23 ms and the next listing of conflicts 45 ms. Inserts and moves of steps cost the same with and without the mark.
-The listing after a move of one of its 1,000 sections took 45 ms instead of 20 ms, because that changes an entry of the chapter, whose subtree is then walked.
+## What the checker found
 
-- A row has no `SeenOrder`, so its key tells whether it was positioned.
-- The undo of a move or deletion inside a node that is marked concurrently is a needless conflict: the withdrawn position is no longer stored.
-- Runs at volume found [more ways in which a split loses a mark](bugs/split-loses-hull-mark-silently.md).
+The workload `typed_conditions` is new. In both workloads a word now counts as seen only by an edit that wrote, marked or moved it, and a conflict of conditions excuses it only while it is open.
 
-## Typed words
+| First version | Histories | Correction |
+| --- | --- | --- |
+| A change was a witness of all that its context covered. A context also covers content that was elsewhere at the time. | 2 of 12,000 | Each node between the two must have been inside too. |
+| A change that had seen content at another position inside its subtree excused the lower marks of the new one. | 5 of 20,000 | It excuses only marks at its own depth or above. |
+| The split of a joined text, or the undo of a split, closed a conflict. | 12 of 20,000 | The unreviewed record. |
+| A dismissal was a fingerprint, which a split or an erased word changes. | by reading | A dismissal is a change record. |
 
-A change record also covers the characters of its subtree. Whether the typist of any other run had seen the mark is the open question.
+A move out of a concurrently marked section wins, with no conflict: its words have the hulls for which they were written. Finding it would need a read of each node's former ancestors.
 
-| Option | Objection |
-| --- | --- |
-| Add the mark to the context of the text head | The next edit replaces that head, so a key in any part of the paragraph closes the conflict. Not built. |
-| The marking edit writes a text head | The same, and reverts and approvals would read a mark as a change of the text. Not built. |
-| An arrival record on the paragraph | The undo of a split returns typed text to a node without one. Not built. |
-| A *typing record* on the text family, once for each site and hash of conditions | Chosen. Where no condition applies, a key writes none. |
-
-The marked node lists a run that no change record covers, and that was typed under another hash (`TypingConditions`). It searches at most 32 nodes:
-to search from the paragraph instead, every edited paragraph would have to be a candidate of the conflict index. So words in a long section still take its mark silently,
-which `TypingConditionTest` has as an expected failure.
-
-A seeded test of authors who see each other's edits found three needless conflicts in the first version: typing in a deleted node, marking a deleted node,
-and a move between equal marks.
+RESULTS
 
 ## A step that leaves a reused range
 
-A step that is moved to another parent leaves a `conrefend` range with no note. That was left as it is: the reuse then shows exactly the steps that its source shows
-between the two ends, as after a deletion, and the mover saw that source. Printing the step would make the two differ.
+See [that bug](bugs/step-leaves-parent-of-reused-range.md).

@@ -13,4 +13,4 @@
 | A joined paragraph is marked, separated and joined again, while a colleague splits its second text (seed 92004061). | The copy of the mark gets a scope. Without the second join, both paragraphs now list that part. | `concurrentPartOfATextThatWasMarkedWhileJoinedIsListed` |
 
 - **Cost:** One entry for each such part when a split node is marked again.
-- **The checker was wrong once** (seed 91002269): a mark is reverted while the split that had copied it is undone. It now counts that revert as a removal, but only if the split of the word's part has been undone.
+- **The checker was wrong once** (seed 91002269): a mark is reverted while the split that had copied it is undone. That revert [now reaches the part](undo-of-mark-misses-later-part.md).

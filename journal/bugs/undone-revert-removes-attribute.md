@@ -18,7 +18,7 @@
 | Revocations for replacements too, and hidden values count as unchanged | 15 |
 | Removing an absent attribute changes nothing, and a revert reads the values before any revocation | 7 |
 
-- **Left:** Those need a removal, a concurrent change and further reverts of one attribute. `undoneRevertRevealsNoValueAfterSeveralRemovals` is expected to fail.
+- **The rest** had [another cause](revert-and-undo-change-attribute.md).
 - **Cost:** An undo inserts a revocation where it removed a retraction. A node keeps about 32 of both, as before. Table layout has no revocations.
 - **The Lean definitions lagged:** `LeanDifferentialTest` failed in CI with seed 79, as Lean still let a revoked retraction hide a label.
   It had no links either, which the 600 histories had never shown. `proof/Keel/Retractions.lean` now mirrors both; no theorem changed.

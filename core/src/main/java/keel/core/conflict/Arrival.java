@@ -3,8 +3,10 @@ package keel.core.conflict;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -156,17 +158,20 @@ public record Arrival(Kind kind, Node node, LongList ids, List<ConditionRecord> 
         });
   }
 
-  /** Returns the one of the typing {@code records} that applies to the character {@code id}. */
+  /**
+   * Returns the one of the ascending typing {@code records} that applies to the character {@code
+   * id}.
+   */
   public static @Nullable ConditionRecord findTypingRecord(List<ConditionRecord> records, long id) {
-    return records.isEmpty()
-        ? null
-        : records.stream()
-            .filter(
-                record ->
-                    PackedIds.getSiteIndex(record.origin()) == PackedIds.getSiteIndex(id)
-                        && record.origin() <= id)
-            .max(Comparator.comparingLong(ConditionRecord::origin))
-            .orElse(null);
+    ConditionRecord probe =
+        new ConditionRecord(id, ConditionRecord.Kind.TYPING, id, 0, 0, LongArrays.EMPTY_ARRAY);
+    int found =
+        Collections.binarySearch(records, probe, Comparator.comparingLong(ConditionRecord::origin));
+    int index = found >= 0 ? found : ~found - 1;
+    return index >= 0
+            && PackedIds.getSiteIndex(records.get(index).origin()) == PackedIds.getSiteIndex(id)
+        ? records.get(index)
+        : null;
   }
 
   /** Returns whether all the content of {@link #node} has arrived. */

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import keel.core.Conflict;
 import keel.core.conflict.Witnesses.Mismatch;
 import keel.core.state.Node;
@@ -20,31 +21,20 @@ public final class ConditionConflicts {
    * Reads no node but their families.
    */
   public static boolean mayHaveConflict(NodeSource nodes, ConditionPath path, List<Node> members) {
-    return mayHaveConflict(nodes, Arrival.listArrivals(nodes, members), path);
-  }
-
-  private static boolean mayHaveConflict(
-      NodeSource nodes, List<Arrival> arrivals, ConditionPath path) {
-    return arrivals.stream().anyMatch(each -> !new Witnesses(nodes, each, path).areSufficient());
+    return Arrival.listArrivals(nodes, members).stream()
+        .anyMatch(arrival -> !new Witnesses(nodes, arrival, path).areSufficient());
   }
 
   /** Returns a side for each arrival in the visible text of {@code members}, then each change. */
   public static List<Conflict.Side> findSides(NodeSource nodes, List<Node> members) {
-    List<Arrival> arrivals = Arrival.listArrivals(nodes, members);
-    boolean hasRecord =
-        !ConditionRecord.listRecords(members.getFirst()).isEmpty()
-            || arrivals.stream().anyMatch(arrival -> !arrival.records().isEmpty());
-    if ((arrivals.isEmpty() && !hasRecord)
-        || !nodes.testConditions(
-            hasRecord,
-            () -> mayHaveConflict(nodes, arrivals, ConditionPath.read(nodes, members)))) {
+    if (!isCandidate(nodes, members)) {
       return List.of();
     }
     ConditionPath path = ConditionPath.read(nodes, members);
     LongSet listedCauses = listCausesOfAncestors(nodes, path);
     List<Conflict.Side> sides = new ArrayList<>();
     Set<Conflict.Side> changeSides = new LinkedHashSet<>();
-    for (Arrival arrival : arrivals) {
+    for (Arrival arrival : Arrival.listArrivals(nodes, members)) {
       List<Mismatch> mismatches = new Witnesses(nodes, arrival, path).listMismatches();
       mismatches.removeIf(mismatch -> listedCauses.contains(mismatch.getCause()));
       if (!mismatches.isEmpty()) {
@@ -66,6 +56,26 @@ public final class ConditionConflicts {
     }
     sides.addAll(changeSides);
     return sides;
+  }
+
+  /** Reads no ancestor of unedited content, and no character where no record is near. */
+  private static boolean isCandidate(NodeSource nodes, List<Node> members) {
+    Node host = members.getFirst();
+    boolean hasRecord =
+        members.stream()
+            .flatMap(member -> Stream.of(member, nodes.getTextFamily(member)))
+            .anyMatch(node -> !ConditionRecord.listRecords(node).isEmpty());
+    return (hasRecord
+            || members.size() > 1
+            || Arrival.isPositioned(host)
+            || !nodes.getTextFamily(host).text.isInitial())
+        && nodes.testConditions(
+            hasRecord,
+            () -> {
+              ConditionPath path = ConditionPath.read(nodes, members);
+              return (hasRecord || !path.changes.isEmpty())
+                  && mayHaveConflict(nodes, path, members);
+            });
   }
 
   /** A subtree that has arrived as a whole is listed once for each change, at its root. */

@@ -22,7 +22,12 @@ public final class ConditionPath {
   public static final List<String> NAMES = List.of("condition", "product");
 
   /** A change record, and the path of the node that has it or shows the text of its holder. */
-  public record Change(ConditionRecord record, Node holder, ConditionPath path) {}
+  public record Change(ConditionRecord record, Node holder, ConditionPath path) {
+    /** Returns whether the holder is joined to a node with other conditions, which its text has. */
+    public boolean isOverriddenByHost() {
+      return !getConditions(holder).equals(getConditions(path.node));
+    }
+  }
 
   final Node node;
   final @Nullable ConditionPath parent;

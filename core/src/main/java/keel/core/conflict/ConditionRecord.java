@@ -2,6 +2,7 @@ package keel.core.conflict;
 
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import keel.core.state.Entry;
 import keel.core.state.Entry.CrossingContext;
@@ -93,11 +94,15 @@ public record ConditionRecord(
     return records;
   }
 
+  /** Returns them in ascending order of their packed origins. */
   public static List<ConditionRecord> listRecords(Node node, Kind kind) {
     List<ConditionRecord> records = listRecords(node);
     return records.isEmpty()
         ? records
-        : records.stream().filter(record -> record.kind == kind).toList();
+        : records.stream()
+            .filter(record -> record.kind == kind)
+            .sorted(Comparator.comparingLong(ConditionRecord::origin))
+            .toList();
   }
 
   public Entry createCopy(long newId) {

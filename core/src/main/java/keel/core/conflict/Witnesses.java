@@ -84,9 +84,9 @@ final class Witnesses {
       }
     }
     for (Change change : unseenChanges) {
-      if (arrival.kind() == Arrival.Kind.JOIN && change.holder().id == arrival.node().id
-          ? hasLostOwnConditions()
-          : hasOtherConditions(change.path().depth)) {
+      boolean isOfJoinedNode =
+          arrival.kind() == Arrival.Kind.JOIN && change.holder().id == arrival.node().id;
+      if (isOfJoinedNode ? change.isOverriddenByHost() : hasOtherConditions(change.path().depth)) {
         mismatches.add(new Mismatch(change));
       }
     }
@@ -143,12 +143,6 @@ final class Witnesses {
     return TableSource.isEntry(node.type)
         && node.getChildCount() == 0
         && !OrderDetector.hasContent(nodes, node);
-  }
-
-  /** A joined text has the conditions of its host, so a change of its own node has no effect. */
-  private boolean hasLostOwnConditions() {
-    return !ConditionPath.getConditions(arrival.node())
-        .equals(ConditionPath.getConditions(path.node));
   }
 
   /** A witness above {@code minDepth} says nothing about the conditions at that depth. */

@@ -68,7 +68,8 @@ record ConflictOperations(
     List<Long> fingerprints =
         ConflictFinder.findAll(edit.nodes, node).stream().map(Dismissals::getFingerprint).toList();
     for (Entry.Dismissal dismissal : node.<Entry.Dismissal>getList(EntryKind.DISMISSAL)) {
-      if (!fingerprints.contains(dismissal.fingerprint())) {
+      if (!fingerprints.contains(dismissal.fingerprint())
+          && listWitnesses(node, dismissal).isEmpty()) {
         edit.removeEntry(node.id, dismissal.id());
       }
     }
@@ -149,9 +150,7 @@ record ConflictOperations(
     for (Entry.Dismissal other : node.<Entry.Dismissal>getList(EntryKind.DISMISSAL)) {
       if (other.fingerprint() == fingerprint) {
         edit.removeEntry(node.id, other.id());
-        ConditionRecord.listRecords(node).stream()
-            .filter(witness -> witness.origin() == other.id())
-            .forEach(witness -> edit.removeEntry(node.id, witness.id()));
+        listWitnesses(node, other).forEach(witness -> edit.removeEntry(node.id, witness.id()));
       }
     }
     Entry.Dismissal dismissal = new Entry.Dismissal(edit.createId(), fingerprint);
@@ -159,6 +158,13 @@ record ConflictOperations(
       edit.insertEntry(node.id, dismissal);
     }
     edit.inverses.add(new Inverse.RevertEntry(node.id, dismissal, isDismissed));
+  }
+
+  /** Returns the records by which {@code dismissal} has closed a conflict of conditions. */
+  private static List<ConditionRecord> listWitnesses(Node node, Entry.Dismissal dismissal) {
+    return ConditionRecord.listRecords(node).stream()
+        .filter(record -> record.origin() == dismissal.id())
+        .toList();
   }
 
   private Conflict getOpenConflict(String conflictId) {

@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import keel.core.Conflict;
 import keel.core.Id;
+import keel.core.NodeContent;
 import keel.core.Operation;
 import keel.core.Position;
 import org.junit.jupiter.api.Test;
@@ -255,6 +256,38 @@ class ConditionTest {
         .editOffline(markTable.andThen(insertRow))
         .editOffline(insertRow)
         .assertConflicts("concurrent_condition:_");
+  }
+
+  @Test
+  void onlyAnEntryWithContentThatIsAddedWithoutSeeingTheMarkOfItsTableIsListed() {
+    Function<Peer, Id> getTable =
+        peer -> peer.document.getChildren(peer.document.getRootId()).getFirst();
+    for (String text : List.of("", "Dry")) {
+      Consumer<Peer> insertTable =
+          peer ->
+              TableTest.insertRoot(
+                  peer,
+                  TableTest.createNode(
+                      "part",
+                      Map.of(),
+                      TableTest.createNode("table", Map.of(), TableTest.createRow("M8", "25"))));
+      Consumer<Peer> insertEntry =
+          peer ->
+              peer.apply(
+                  new Operation.Insert(
+                      peer.document.getChildren(getTable.apply(peer)).getFirst(),
+                      Position.LAST,
+                      NodeContent.of("entry", "", text)));
+      Consumer<Peer> markTable =
+          peer ->
+              peer.apply(new Operation.SetAttribute(getTable.apply(peer), "condition", "H-101"));
+      new Scenario(insertTable)
+          .editOffline(markTable)
+          .editOffline(insertEntry)
+          .assertConflicts(
+              text.isEmpty() ? new String[0] : new String[] {"concurrent_condition:_"});
+      new Scenario(insertTable.andThen(markTable)).editOffline(insertEntry).assertConflicts();
+    }
   }
 
   @Test

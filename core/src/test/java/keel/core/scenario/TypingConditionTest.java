@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -14,6 +15,7 @@ import keel.core.InvalidOperationException;
 import keel.core.NodeView;
 import keel.core.Operation;
 import keel.core.Position;
+import keel.core.conflict.ConditionRecord;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -208,6 +210,35 @@ class TypingConditionTest {
     marker.apply(new Operation.Dismiss(marker.document.listConflicts().getFirst().id()));
     peers.getLast().spliceText("d", 0, 0, "Lock it. ");
     assertConditionIsListed(peers);
+  }
+
+  @Test
+  void delayedWordsAreListedOnlyIfTheyMissedOtherConditions() {
+    for (boolean isMark : List.of(false, true)) {
+      Peer peer = Scenario.createPeers(TREE, 1).getFirst();
+      peer.setAttribute("a", "condition", "H-101");
+      Id seen = peer.splitText("a", "Flush", "t");
+      Id _ = isMark ? peer.setAttribute("a", "condition", null) : peer.joinText("t", "a");
+      peer.apply(
+          new Operation.Splice(peer.getId("a"), 0, 0, "Lock it. ", null),
+          new Operation.Base(List.of(seen), Map.of()));
+      assertThat(peer.describeConflicts())
+          .isEqualTo(isMark ? List.of("concurrent_condition:a") : List.of());
+    }
+  }
+
+  @Test
+  void unusedTypingRecordsAreRemoved() {
+    Peer peer = Scenario.createPeers(TREE, 1).getFirst();
+    peer.setAttribute("S", "condition", "H-101");
+    TYPE_WORDS.accept(peer);
+    for (int count = 0; count < 60; count++) {
+      peer.restart();
+      peer.undoEdit(peer.spliceText("a", 0, 0, "Wait. "));
+    }
+    assertThat(ConditionRecord.listRecords(peer.document.lookUp(peer.getId("a"))))
+        .hasSizeLessThan(20);
+    assertThat(peer.describeConflicts()).isEmpty();
   }
 
   @Test

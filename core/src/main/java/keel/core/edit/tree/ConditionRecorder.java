@@ -4,6 +4,8 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -42,6 +44,15 @@ public record ConditionRecorder(EditContext edit, TreeResolver tree, @Nullable B
   /** Beyond this many typing records in a family, the unused ones are removed. */
   private static final int MIN_PRUNED_COUNT = 16;
 
+  /** The entries by which a node gets other conditions. */
+  private static final Set<EntryKind> CONDITION_KINDS =
+      EnumSet.of(
+          EntryKind.ATTRIBUTE,
+          EntryKind.RETRACTION,
+          EntryKind.TARGET,
+          EntryKind.UNDO,
+          EntryKind.WITHDRAWAL);
+
   /** Records the conditions of the new characters, and the nodes whose own have been written. */
   public void recordChanges() {
     edit.texts.drainInsertions(this::recordTyping);
@@ -76,15 +87,16 @@ public record ConditionRecorder(EditContext edit, TreeResolver tree, @Nullable B
   private void recordTyping(TextRecorder.Insertion insertion) {
     Node family = edit.nodes.getNode(insertion.family());
     long member = KeyRange.findOwner(family, EntryKind.TEXT_BOUNDARY, insertion.key(), edit.sites);
-    ConditionPath path = findPath(edit.nodes, edit.nodes.getNode(member));
+    Node node = edit.nodes.findFetchedNode(member); // A stored merge can restore deleted text.
+    ConditionPath path = node == null ? null : findPath(edit.nodes, node);
     if (path == null) {
       return;
     }
     List<ConditionRecord> records = ConditionRecord.listRecords(family, Kind.TYPING);
     ConditionRecord latest = Arrival.findTypingRecord(records, insertion.firstId());
     LongList seenIds = listChangeIds(path);
-    int hash =
-        seenIds.removeIf((long id) -> !isSeen(id)) ? ConditionRecord.UNKNOWN_HASH : path.hash;
+    seenIds.removeIf((long id) -> !isSeen(id));
+    int hash = hasSeenConditions(path) ? path.hash : ConditionRecord.UNKNOWN_HASH;
     if (latest == null
         ? path.isEmpty()
         : hash == latest.hash() && seenIds.longStream().allMatch(latest::coversId)) {
@@ -251,7 +263,7 @@ public record ConditionRecorder(EditContext edit, TreeResolver tree, @Nullable B
       return;
     }
     LongList ids = listChangeIds(path);
-    boolean hasSeenPath = !ids.removeIf((long id) -> !isSeen(id)) && kind != Kind.UNREVIEWED;
+    boolean hasSeenPath = !ids.removeIf((long id) -> !isSeen(id));
     LongList content = new LongArrayList(Arrival.ofPosition(edit.nodes, node).ids());
     if (kind == Kind.CHANGE) {
       // The highest id of a site may be one that a delayed request did not see.
@@ -264,8 +276,9 @@ public record ConditionRecorder(EditContext edit, TreeResolver tree, @Nullable B
         .filter(id -> isSeen(id) && (hasSeenPath || !edit.isNew(id)))
         .forEach(ids::add);
     long id = edit.createId();
-    int hash = hasSeenPath ? path.hash : ConditionRecord.UNKNOWN_HASH;
-    int parentHash = hasSeenPath ? path.getParentHash() : ConditionRecord.UNKNOWN_HASH;
+    boolean isKnown = kind != Kind.UNREVIEWED && hasSeenConditions(path);
+    int hash = isKnown ? path.hash : ConditionRecord.UNKNOWN_HASH;
+    int parentHash = isKnown ? path.getParentHash() : ConditionRecord.UNKNOWN_HASH;
     edit.insertEntry(
         node.id,
         ConditionRecord.createEntry(
@@ -293,6 +306,18 @@ public record ConditionRecorder(EditContext edit, TreeResolver tree, @Nullable B
   private static Node findHost(NodeSource nodes, Node node) {
     long host = Joins.findHost(nodes, nodes.resolveUndonePart(node));
     return host == node.id ? node : nodes.getNode(host);
+  }
+
+  /** Returns false if a change that a delayed request missed may have changed the conditions. */
+  private boolean hasSeenConditions(ConditionPath path) {
+    return path.changes.stream()
+        .filter(change -> !isSeen(change.record().origin()))
+        .allMatch(
+            change ->
+                !change.isOverriddenByHost()
+                    && Arrays.stream(change.holder().getEffectiveEntries())
+                        .filter(entry -> CONDITION_KINDS.contains(entry.kind()))
+                        .allMatch(entry -> isSeen(entry.id())));
   }
 
   private boolean isSeen(long id) {
