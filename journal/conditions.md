@@ -52,8 +52,6 @@ The workload `typed_conditions` is new. In both workloads a word now counts as s
 
 A move out of a concurrently marked section wins, with no conflict: its words have the hulls for which they were written. Finding it would need a read of each node's former ancestors.
 
-RESULTS
-
 ## A step that leaves a reused range
 
 See [that bug](bugs/step-leaves-parent-of-reused-range.md).

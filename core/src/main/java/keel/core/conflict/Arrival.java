@@ -62,13 +62,15 @@ public record Arrival(Kind kind, Node node, LongList ids, List<ConditionRecord> 
 
   /** Returns whether {@code node} was put at its position, and not created with its parent. */
   public static boolean isPositioned(Node node) {
-    if (node.hasKind(EntryKind.SEEN_ORDER)) {
+    // Concurrent undos of two deletions show a node that neither of them has shown.
+    if (node.hasKind(EntryKind.SEEN_ORDER)
+        || node.<Entry.UndoMarker>getList(EntryKind.UNDO).stream()
+            .anyMatch(undo -> undo.node() == node.id)) {
       return true;
     }
     // A grid has no SeenOrder.
     return (OrderKeys.getSiteIndex(node.placement.key()) != SiteTable.INITIAL_SITE
-            || node.placement.kind() != EntryKind.INITIAL
-            || node.hasKind(EntryKind.UNDO))
+            || node.placement.kind() != EntryKind.INITIAL)
         && (node.type.equals("row") || TableSource.isEntry(node.type));
   }
 
@@ -116,8 +118,7 @@ public record Arrival(Kind kind, Node node, LongList ids, List<ConditionRecord> 
     if (family.text.isInitial()) {
       return;
     }
-    List<ConditionRecord> records =
-        ConditionRecord.listRecords(family, ConditionRecord.Kind.TYPING);
+    List<ConditionRecord> records = ConditionRecord.listTypingRecords(family);
     // The key is the origin of a record, or the site for words without one.
     Long2LongMap latestIds = new Long2LongLinkedOpenHashMap(2);
     forEachWordId(

@@ -94,15 +94,18 @@ public record ConditionRecord(
     return records;
   }
 
-  /** Returns them in ascending order of their packed origins. */
   public static List<ConditionRecord> listRecords(Node node, Kind kind) {
     List<ConditionRecord> records = listRecords(node);
     return records.isEmpty()
         ? records
-        : records.stream()
-            .filter(record -> record.kind == kind)
-            .sorted(Comparator.comparingLong(ConditionRecord::origin))
-            .toList();
+        : records.stream().filter(record -> record.kind == kind).toList();
+  }
+
+  /** Returns them in ascending order of their packed origins, which differs between peers. */
+  public static List<ConditionRecord> listTypingRecords(Node family) {
+    return listRecords(family, Kind.TYPING).stream()
+        .sorted(Comparator.comparingLong(ConditionRecord::origin))
+        .toList();
   }
 
   public Entry createCopy(long newId) {

@@ -69,6 +69,22 @@ class SideRangeSeedsTest {
   }
 
   @Test
+  void partThatAnUndoHasReachedStillLacksAConcurrentMark() {
+    assertHistoriesPass(WorkloadType.CONDITIONS, ClockMode.OFFLINE, 508444);
+  }
+
+  @Test
+  @ExpectedToFail(value = "the part lacks the record", withExceptions = AssertionError.class)
+  void restoredMarkOfContentThatIsSplitOffDuringItsRemovalIsListed() {
+    assertHistoriesPass(WorkloadType.CONDITIONS, ClockMode.OFFLINE, 509593);
+  }
+
+  @Test
+  void nodeThatTwoUndosShowUnderAMarkIsListed() {
+    assertHistoriesPass(WorkloadType.CONDITIONS, ClockMode.OFFLINE, 509905);
+  }
+
+  @Test
   @ExpectedToFail(value = "the paragraphs are not adjacent", withExceptions = AssertionError.class)
   void separationFromAMovedHostIsUndone() {
     assertHistoriesPass(WorkloadType.NESTING, ClockMode.LIVE, 92004699);

@@ -92,7 +92,7 @@ public record ConditionRecorder(EditContext edit, TreeResolver tree, @Nullable B
     if (path == null) {
       return;
     }
-    List<ConditionRecord> records = ConditionRecord.listRecords(family, Kind.TYPING);
+    List<ConditionRecord> records = ConditionRecord.listTypingRecords(family);
     ConditionRecord latest = Arrival.findTypingRecord(records, insertion.firstId());
     LongList seenIds = listChangeIds(path);
     seenIds.removeIf((long id) -> !isSeen(id));

@@ -38,7 +38,7 @@ public final class ValueOperations {
 
   /** Replaces only the label {@code seen}, unless that is null. */
   public void setLabel(Node node, String label, @Nullable String seen) {
-    setValue(node, EntryKind.LABEL, "", label, seen);
+    setValue(node, EntryKind.LABEL, "", label, seen, edit.timestamp);
   }
 
   public void setAttribute(Node node, String name, @Nullable String value) {
@@ -47,16 +47,21 @@ public final class ValueOperations {
 
   /** A null {@code value} removes the attribute. {@code seen} is as in {@link #setLabel}. */
   public void setAttribute(Node node, String name, @Nullable String value, @Nullable String seen) {
-    setValue(node, EntryKind.ATTRIBUTE, name, value, seen);
+    setValue(node, EntryKind.ATTRIBUTE, name, value, seen, edit.timestamp);
   }
 
   private void setValue(
-      Node node, EntryKind kind, String name, @Nullable String value, @Nullable String seen) {
+      Node node,
+      EntryKind kind,
+      String name,
+      @Nullable String value,
+      @Nullable String seen,
+      long timestamp) {
     List<Entry.Value> before = listValues(node, kind, name);
     List<Entry.Value> values = new ArrayList<>(before);
     values.removeIf(entry -> seen == null || seen.equals(entry.value()));
     if (value != null) {
-      values.add(new Entry.Value(PackedIds.NONE, kind, edit.timestamp, name, value));
+      values.add(new Entry.Value(PackedIds.NONE, kind, timestamp, name, value));
     }
     recordScope(node, kind, name, false);
     replaceValues(node, kind, name, before, values, null);
@@ -134,7 +139,8 @@ public final class ValueOperations {
     String value = parts.isEmpty() ? null : NodeViews.getAttributes(node).get(sample.name());
     for (Node part : parts) {
       if (!Objects.equals(value, NodeViews.getAttributes(part).get(sample.name()))) {
-        setAttribute(part, sample.name(), value);
+        // Without a timestamp it is a copy, and no value that someone has chosen for the part.
+        setValue(part, EntryKind.ATTRIBUTE, sample.name(), value, null, 0);
       }
     }
     return true;
