@@ -76,7 +76,11 @@ public record ArchiveSegment(Position first, Position last, long tag) implements
     return current;
   }
 
-  /** Returns {@code segments} with each archived or merged one replaced by the file that has it. */
+  /**
+   * Returns {@code segments} with each archived or merged one replaced by the file that has it. A
+   * gap stays unless it is in the file of the previous segment, since its first parts may be in
+   * files that are not listed.
+   */
   static List<EditSegment> relocateSegments(Disk disk, List<EditSegment> segments)
       throws IOException {
     List<ArchiveSegment> files = selectCurrent(disk.listFiles());
@@ -89,7 +93,7 @@ public record ArchiveSegment(Position first, Position last, long tag) implements
       boolean isInFile = index < files.size() && files.get(index).includes(segment.first());
       EditSegment holder = isInFile ? files.get(index) : segment;
       if (relocated.isEmpty() || !relocated.getLast().equals(holder)) {
-        relocated.add(holder);
+        relocated.add(segment instanceof GapSegment ? segment : holder);
       }
     }
     return relocated;

@@ -39,6 +39,10 @@ final class SegmentSearch implements StoredEdits {
   private final Disk disk;
   private final List<Checkpoint.Gap> gaps;
   private final List<KeptComposition> compositions;
+
+  /** The segments between {@link #gaps}. A relocated one may also hold the edits of a gap. */
+  private final List<EditSegment> listedSegments;
+
   private List<EditSegment> segments;
 
   SegmentSearch(
@@ -49,6 +53,7 @@ final class SegmentSearch implements StoredEdits {
     this.compositions = compositions;
     this.disk = disk;
     this.segments = segments;
+    listedSegments = segments;
     this.gaps = List.copyOf(gaps);
   }
 
@@ -164,7 +169,7 @@ final class SegmentSearch implements StoredEdits {
 
   @Override
   public void forEachDifference(Version from, Version to, Consumer<Difference> consumer) {
-    List<EditSegment> all = new ArrayList<>(segments);
+    List<EditSegment> all = new ArrayList<>(listedSegments);
     gaps.stream().map(GapSegment::new).forEach(all::add);
     all.sort(Comparator.comparing(EditSegment::last));
     DifferenceReader reader =

@@ -90,7 +90,7 @@ public final class Repair {
       throw new StorageException(
           StorageException.Code.CORRUPT,
           problem
-              + " in both copies; replace it by the `manifest` of any `keel backup` of this manual, which keeps the saved edits");
+              + " in both copies, or the disk could not read them. If the next start says the same, replace it by the `manifest` of any `keel backup` of this manual, which keeps the saved edits");
     }
     Manifest manifest = ManifestFile.read(disk);
     if (manifest != null) {
