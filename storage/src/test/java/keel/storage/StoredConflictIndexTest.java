@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import keel.core.ByteReader;
 import keel.core.ByteWriter;
@@ -25,8 +26,11 @@ import keel.core.NodeContent;
 import keel.core.NodeView;
 import keel.core.Operation;
 import keel.core.Position;
+import keel.core.ReleasedContent;
 import keel.core.codec.Composer;
 import keel.core.document.Document;
+import keel.core.document.DocumentSnapshot;
+import keel.core.view.SortedIds;
 import keel.simulateddisk.MemoryDisk;
 import keel.storage.composition.CompositionCodec;
 import keel.storage.file.DiskFiles;
@@ -70,6 +74,119 @@ class StoredConflictIndexTest {
     }
     assertThat(reusedCount).isGreaterThan(120);
     assertThat(conflictCount).isGreaterThan(500);
+  }
+
+  @Test
+  void everyStateEqualsFullSearchWhileForksAreOpen() {
+    int conflictCount = 0;
+    int overlapCount = 0;
+    for (int seed = 0; seed < 40; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      MemoryDisk disk = new MemoryDisk();
+      Fixtures.create(runtime, disk, createManual(3, 3));
+      Replica replica = open(disk);
+      Replica remote = join(runtime, replica, new MemoryDisk());
+      List<RetainedState> states = new ArrayList<>();
+      for (int round = 0; round < 16; round++) {
+        for (int step = 0; step < 8; step++) {
+          editRandomly(random, step % 2 == 0 ? replica : remote);
+        }
+        CompletableFuture<Void> merge = startCatchUp(remote, replica);
+        while (!merge.isDone()) {
+          switch (random.nextInt(4)) {
+            case 0 -> {
+              var _ = replica.submitEdit("", List.of(createOperation(random, replica)), null);
+              overlapCount++;
+            }
+            case 1 -> states.add(new RetainedState(replica.getDocument()));
+            case 2 -> assertEqualsFullSearch(replica.getDocument());
+            default -> runtime.runTask();
+          }
+        }
+        runtime.runAllTasks();
+        if (!states.isEmpty()) {
+          states.get(random.nextInt(states.size())).assertListings(random.nextBoolean());
+        }
+        conflictCount += assertEqualsFullSearch(replica.getDocument()).size();
+        if (random.nextInt(4) == 0) {
+          runtime.await(replica.close());
+          Fixtures.assertVerifies(disk);
+          replica = open(disk);
+          states.clear();
+        }
+      }
+    }
+    assertThat(conflictCount).isGreaterThan(2000);
+    assertThat(overlapCount).isGreaterThan(1000);
+  }
+
+  /** A snapshot as a check retains it, with the result of a full search of its state. */
+  private record RetainedState(DocumentSnapshot snapshot, List<Conflict> conflicts) {
+    RetainedState(Document document) {
+      this(document.createSnapshot(), document.listConflicts());
+    }
+
+    /** Stored content that the present rules would not derive must not reach other snapshots. */
+    void assertListings(boolean isReleased) {
+      DocumentSnapshot copy = snapshot.createCopy();
+      if (isReleased) {
+        copy.setReleasedContent(ReleasedContent.EMPTY);
+      }
+      assertThat(copy.listConflicts())
+          .isEqualTo(
+              conflicts.stream()
+                  .filter(
+                      each ->
+                          !(isReleased
+                              && each.kind().isOverValue()
+                              && copy.getNode(each.node()).state().isVisible()))
+                  .toList());
+    }
+  }
+
+  @Test
+  void indexOfAnotherBuildIsRebuilt() throws IOException {
+    MemoryDisk disk = new MemoryDisk();
+    runtime.await(createConflicts(disk, 2).close());
+    ByteReader input =
+        FileFormat.CONFLICT_INDEX.decodeEnvelope("", DiskFiles.readFile(disk, INDEX_NAME));
+    ByteWriter output = new ByteWriter(64);
+    output.writeLong(input.readLong());
+    output.writeLong(input.readLong() + 1);
+    output.writeBytes(input.readBytes(input.getEnd() - input.getPosition()));
+    DiskFiles.replaceFile(
+        disk, INDEX_NAME, FileFormat.CONFLICT_INDEX.encodeEnvelope(output.toByteArray()));
+
+    Document document = open(disk).getDocument();
+
+    assertThat(assertEqualsFullSearch(document)).hasSize(10);
+    assertThat(document.header.conflicts.getUnstoredSearchCount()).isEqualTo(10);
+  }
+
+  @Test
+  void verificationReportsAWrongIndex() throws IOException {
+    MemoryDisk disk = new MemoryDisk();
+    Replica replica = createConflicts(disk, 2);
+    List<Id> paragraphs = replica.getDocument().getChildren(Fixtures.getChapter(replica, 0));
+    save(runtime, replica, new Operation.Relabel(paragraphs.getFirst(), "Settled"));
+    runtime.await(replica.writeCheckpoint());
+    runtime.await(replica.close());
+    Fixtures.assertVerifies(disk);
+
+    ByteReader input =
+        FileFormat.CONFLICT_CHANGES.decodeEnvelope("", DiskFiles.readFile(disk, CHANGES_NAME));
+    ByteWriter output = new ByteWriter(64);
+    output.writeString(input.readString());
+    output.writeString(input.readString());
+    output.writeLong(input.readLong());
+    SortedIds.writeIds(output, new long[0]);
+    DiskFiles.replaceFile(
+        disk, CHANGES_NAME, FileFormat.CONFLICT_CHANGES.encodeEnvelope(output.toByteArray()));
+
+    assertThat(openDirectory(disk).verify().problems())
+        .singleElement()
+        .asString()
+        .startsWith("conflict-index differs");
   }
 
   @Test
@@ -181,14 +298,7 @@ class StoredConflictIndexTest {
     for (int step = random.nextInt(60); step > 0; step--) {
       switch (random.nextInt(12)) {
         case 0 -> sendEdits(runtime, remote, replica);
-        case 1 -> {
-          List<Edit> edits = readMissing(runtime, remote, replica.getDocument().getVersion());
-          if (!edits.isEmpty()) {
-            runtime.await(
-                replica.mergeComposition(
-                    CompositionCodec.compress(Composer.composeEdits(edits)).bytes()));
-          }
-        }
+        case 1 -> runtime.await(startCatchUp(remote, replica));
         case 2 -> runtime.await(replica.writeCheckpoint());
         case 3 -> {
           assertEqualsFullSearch(replica.getDocument());
@@ -205,29 +315,36 @@ class StoredConflictIndexTest {
     }
   }
 
+  private CompletableFuture<Void> startCatchUp(Replica source, Replica target) {
+    List<Edit> edits = readMissing(runtime, source, target.getDocument().getVersion());
+    return edits.isEmpty()
+        ? CompletableFuture.completedFuture(null)
+        : target.mergeComposition(CompositionCodec.compress(Composer.composeEdits(edits)).bytes());
+  }
+
   private void editRandomly(SplittableRandom random, Replica replica) {
+    try {
+      save(runtime, replica, createOperation(random, replica));
+    } catch (InvalidOperationException ignored) {
+      // The nodes are random.
+    }
+  }
+
+  private static Operation createOperation(SplittableRandom random, Replica replica) {
     List<NodeView> nodes = listNodes(replica);
     Id node = nodes.get(random.nextInt(nodes.size())).id();
     Id other = nodes.get(random.nextInt(nodes.size())).id();
     String word = random.nextInt(100) + " ";
-    try {
-      save(
-          runtime,
-          replica,
-          switch (random.nextInt(12)) {
-            case 0 -> new Operation.Delete(node);
-            case 1, 2 -> new Operation.Move(node, other, Position.LAST);
-            case 3, 4 ->
-                new Operation.Insert(node, Position.FIRST, NodeContent.of("para", "", word));
-            case 5 -> new Operation.SplitText(node, 2, null, null);
-            case 6 -> new Operation.JoinText(node, other);
-            case 7 -> new Operation.SetAttribute(node, "condition", word, null);
-            case 8 -> new Operation.Relabel(node, word);
-            default -> new Operation.Splice(node, 0, 1, word, null);
-          });
-    } catch (InvalidOperationException ignored) {
-      // The nodes are random.
-    }
+    return switch (random.nextInt(12)) {
+      case 0 -> new Operation.Delete(node);
+      case 1, 2 -> new Operation.Move(node, other, Position.LAST);
+      case 3, 4 -> new Operation.Insert(node, Position.FIRST, NodeContent.of("para", "", word));
+      case 5 -> new Operation.SplitText(node, 2, null, null);
+      case 6 -> new Operation.JoinText(node, other);
+      case 7 -> new Operation.SetAttribute(node, "condition", word, null);
+      case 8 -> new Operation.Relabel(node, word);
+      default -> new Operation.Splice(node, 0, 1, word, null);
+    };
   }
 
   private static List<NodeView> listNodes(Replica replica) {

@@ -48,6 +48,9 @@ public abstract class StateView implements DocumentView {
 
   public final Header header;
 
+  /** Null unless the views of one release share an index. */
+  private @Nullable ConflictCache releaseConflicts;
+
   public StateView(Header header) {
     this.header = header;
   }
@@ -211,12 +214,24 @@ public abstract class StateView implements DocumentView {
   }
 
   /**
-   * The arrival of the memory area adds conflicts without a change, so no earlier index is kept.
+   * The arrival of the memory area adds conflicts without a change, so no earlier index is kept. A
+   * release's rules and content do too, so such a view never uses the document's index.
    */
   public final <T> T queryConflicts(Function<ConflictIndex, T> query) {
-    return header.changePosition >= 0 && header.hasMemoryArea
-        ? header.conflicts.runQuery(this, header.changePosition, query)
-        : query.apply(ConflictIndex.searchAll(this));
+    if (header.changePosition >= 0 && header.hasMemoryArea) {
+      if (getRules() == MergeRules.CURRENT && getNodes().getReleasedContent() == null) {
+        return header.conflicts.runQuery(this, header.changePosition, query);
+      } else if (releaseConflicts != null) {
+        return releaseConflicts.runQuery(this, 0, query);
+      }
+    }
+    return query.apply(ConflictIndex.searchAll(this));
+  }
+
+  /** All views that get {@code cache} must have one state, and the same rules and content. */
+  public final void shareReleaseConflicts(ConflictCache cache) {
+    cache.markPosition();
+    releaseConflicts = cache;
   }
 
   /**

@@ -21,11 +21,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Stores a document's conflict index. It is derived data: a file that is missing, damaged or
- * belongs to another checkpoint or release is ignored, and no failure here fails a replica. Used by
+ * belongs to another checkpoint or build is ignored, and no failure here fails a replica. Used by
  * one job at a time. See journal/stored-conflict-index.md.
  *
- * <p>Both files are {@link FileFormat} envelopes. {@value #INDEX_NAME} has a random index id and
- * the index. {@value #CHANGES_NAME} is replaced after each checkpoint. It has the release with its
+ * <p>Both files are {@link FileFormat} envelopes. {@value #INDEX_NAME} has a random index id,
+ * the checksum of the code that derived it, and the index. {@value #CHANGES_NAME} is replaced after each checkpoint. It has the release with its
  * merge rules, the checkpoint id, the index id, and the changes between that index and checkpoint.
  */
 public final class ConflictIndexFiles {
@@ -88,8 +88,9 @@ public final class ConflictIndexFiles {
       return false;
     }
     indexId = null;
-    ByteWriter output = new ByteWriter(Long.BYTES + index.length);
+    ByteWriter output = new ByteWriter(2 * Long.BYTES + index.length);
     output.writeLong(newIndexId);
+    output.writeLong(CoreChecksum.VALUE);
     output.writeBytes(index);
     try {
       DiskFiles.replaceFile(
@@ -121,7 +122,7 @@ public final class ConflictIndexFiles {
 
   private @Nullable ByteReader readIndex(long expectedId) {
     ByteReader input = readPayload(INDEX_NAME, FileFormat.CONFLICT_INDEX);
-    return input != null && input.readLong() == expectedId ? input : null;
+    return input != null && input.readLong() == expectedId && input.readLong() == CoreChecksum.VALUE ? input : null;
   }
 
   private @Nullable ByteReader readPayload(String name, FileFormat format) {

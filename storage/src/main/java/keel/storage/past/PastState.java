@@ -10,6 +10,7 @@ import keel.core.Release;
 import keel.core.ReleasedContent;
 import keel.core.document.Document;
 import keel.core.document.DocumentSnapshot;
+import keel.core.view.ConflictCache;
 import keel.storage.table.RecordTable;
 import keel.storage.table.TableStore;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,7 @@ public final class PastState {
   private volatile Map<Function<DocumentView, ?>, Object> indexes = new ConcurrentHashMap<>();
   private MergeRules rules = MergeRules.CURRENT;
   private @Nullable ReleasedContent content;
+  private ConflictCache releaseConflicts = new ConflictCache();
 
   PastState(Document document, TableStore store) {
     this.document = document;
@@ -32,6 +34,7 @@ public final class PastState {
     DocumentSnapshot snapshot = document.createSnapshot();
     snapshot.setRules(rules);
     snapshot.setReleasedContent(content);
+    snapshot.shareReleaseConflicts(releaseConflicts);
     return snapshot;
   }
 
@@ -42,6 +45,7 @@ public final class PastState {
       content = history.findContent(release);
       if (content != null) {
         indexes = new ConcurrentHashMap<>();
+        releaseConflicts = new ConflictCache();
       }
     }
     return content != null;

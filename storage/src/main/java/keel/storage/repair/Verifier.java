@@ -19,12 +19,14 @@ import keel.core.NodeStore;
 import keel.core.NodeView;
 import keel.core.RecordScan;
 import keel.core.document.BlobReferences;
+import keel.core.document.Document;
 import keel.core.document.DocumentSnapshot;
 import keel.storage.Manifest;
 import keel.storage.StorageException;
 import keel.storage.VerificationReport;
 import keel.storage.archive.ArchiveFile;
 import keel.storage.checkpoint.Checkpoint;
+import keel.storage.checkpoint.ConflictIndexFiles;
 import keel.storage.disk.Disk;
 import keel.storage.file.Failures;
 import keel.storage.file.FileNames;
@@ -91,6 +93,7 @@ public final class Verifier {
                   recovery.document().createSnapshot(), this::addProblem)) {
             Scrubber.checkTreeHash(store);
           }
+          checkConflictIndex(recovery.document());
           store.listTables().forEach(RecordTable::closeDescriptor);
           stateCheck.apply(recovery.document().createSnapshot()).forEach(this::addProblem);
           if (BlobReferences.mayNameBlob(recovery.document())) {
@@ -112,6 +115,16 @@ public final class Verifier {
   private void addProblem(String problem) {
     if (problems.size() < MAX_PROBLEM_COUNT) {
       problems.add(problem);
+    }
+  }
+
+  /** A snapshot lists conflicts from the stored index, and the document by a full search. */
+  private void checkConflictIndex(Document document) {
+    if (document.header.conflicts.countPendingWork().isPresent()
+        && !document.createSnapshot().listConflicts().equals(document.listConflicts())) {
+      addProblem(
+          ConflictIndexFiles.INDEX_NAME
+              + " differs from a search of the manual; it is a cache, so stop the peer and delete it");
     }
   }
 

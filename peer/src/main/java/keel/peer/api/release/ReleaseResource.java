@@ -96,6 +96,8 @@ final class ReleaseResource {
           History history = version == null ? current : checkedStates.openState(version, current);
           requireComplete(history);
           DocumentSnapshot snapshot = history.present();
+          // Once the snapshot has that content, a count would search the whole manual.
+          int conflictCount = snapshot.countConflicts();
           ReleasedContent content = snapshot.deriveReleasedContent();
           snapshot.setReleasedContent(content);
           String sha256 = Formats.hashManual(snapshot);
@@ -112,7 +114,7 @@ final class ReleaseResource {
                   timeMillis,
                   FixedVersion.copyOf(snapshot.getVersion()),
                   sha256,
-                  snapshot.countConflicts(),
+                  conflictCount,
                   History.compressContent(content),
                   disputedIds));
           context.pastStates().storeRelease(history, sha256);
