@@ -2245,7 +2245,7 @@ components:
     CommentReceipt:
       type: object
       required: [edit]
-      properties: { edit: { type: string }, comment: { type: string, description: The id of a new thread } }
+      properties: { edit: { type: string }, comment: { type: string, description: The id of a new thread }, hasUnseenMessages: { type: boolean, description: "The thread stays open, since `seen` lacks a message. A retry omits it." } }
     Message:
       type: object
       required: [id, author, timeMillis, text]

@@ -1,6 +1,9 @@
 package keel.cli;
 
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.List;
 import keel.peer.http.JsonFields;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -27,12 +30,39 @@ final class CommentsCommand {
         description = "Its id in `keel comments list`.")
     String id = "";
 
-    void postEdit(String resource, JsonFields fields) throws IOException {
-      RecoveryCommands.postEdit(
+    JsonValues postEdit(String resource, JsonFields fields) throws IOException {
+      byte[] body =
+          JsonFields.encodeObject(
+              json -> {
+                json.writeStringField("author", author.name);
+                fields.writeFields(json);
+              });
+      ByteArrayOutputStream reply = new ByteArrayOutputStream();
+      PeerQuery.postRequest(
           data.directory,
           "/comments/" + PeerQuery.encodeValue(id) + "/" + resource,
-          author,
-          fields);
+          body,
+          input -> input.transferTo(reply));
+      RecoveryCommands.printJson(new ByteArrayInputStream(reply.toByteArray()));
+      return new JsonValues(new ByteArrayInputStream(reply.toByteArray()));
+    }
+
+    /** Closes the messages that were listed, or all if the thread was not. */
+    void postResolution(String resource) throws IOException {
+      List<String> seenIds = new ListedComments(data.directory).findMessageIds(id);
+      JsonValues reply =
+          postEdit(
+              resource,
+              json -> {
+                if (seenIds != null) {
+                  json.writeFieldName("seen");
+                  json.writeArray(seenIds.toArray(String[]::new), 0, seenIds.size());
+                }
+              });
+      if (reply.isTrue("/hasUnseenMessages")) {
+        System.err.println(
+            "warning: the thread stays open, as it has a message since `keel comments list`; list it, and resolve it again");
+      }
     }
   }
 
@@ -58,7 +88,12 @@ final class CommentsCommand {
             + PeerQuery.formatParameter("reader", author.name)
             + PeerQuery.formatParameter("node", node)
             + PeerQuery.formatParameter("cursor", cursor),
-        RecoveryCommands::printJson);
+        input -> {
+          byte[] page = input.readAllBytes();
+          new ListedComments(data.directory)
+              .savePage(new JsonValues(new ByteArrayInputStream(page)));
+          RecoveryCommands.printJson(new ByteArrayInputStream(page));
+        });
   }
 
   @Command(name = "add", description = "Comment on a node, or on a part of its text.")
@@ -96,16 +131,17 @@ final class CommentsCommand {
       @Mixin ThreadOptions thread,
       @Parameters(index = "1", paramLabel = "TEXT", description = "The reply.") String text)
       throws IOException {
-    thread.postEdit("replies", json -> json.writeStringField("text", text));
+    JsonValues receipt = thread.postEdit("replies", json -> json.writeStringField("text", text));
+    new ListedComments(thread.data.directory).saveOwnReply(thread.id, receipt.getText("/edit"));
   }
 
   @Command(name = "resolve", description = "Close a thread.")
   void resolveThread(@Mixin ThreadOptions thread) throws IOException {
-    thread.postEdit("resolution", _ -> {});
+    thread.postResolution("resolution");
   }
 
   @Command(name = "apply", description = "Make the proposed replacement, and close its thread.")
   void applyProposal(@Mixin ThreadOptions thread) throws IOException {
-    thread.postEdit("application", _ -> {});
+    thread.postResolution("application");
   }
 }

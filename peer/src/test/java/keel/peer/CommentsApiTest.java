@@ -220,6 +220,29 @@ class CommentsApiTest extends PeopleFixture {
         .isEmpty();
   }
 
+  @Test
+  void renameKeepsMentionsAndTheReadMark() throws Exception {
+    JsonNode person = addPerson("Dora Berg", "reader");
+    String reader = enrolPerson(peer, person);
+    String author = enrolPerson(peer, addPerson("Ada", "author"));
+    postAs(peer, author, "/comments/" + comment + "/replies", "{'text':'Ask @Dora.'}").getJson();
+    postAs(peer, author, "/edits", INSERT).getJson();
+    postAs(peer, reader, "/changes/read", "{}").getJson();
+    postAs(peer, author, "/edits", INSERT).getJson();
+
+    peer.sendPost(
+            "/people/" + person.get("person").asText() + "/grants",
+            "{'name':'Theodora Lund','adminKey':'%s'}".formatted(adminKey.encode()))
+        .getJson();
+
+    assertThat(getAs(peer, reader, "/comments?mine=true").get("items")).hasSize(1);
+    JsonNode changes = getAs(peer, reader, "/changes");
+    assertThat(changes.get("editCount").asInt()).isEqualTo(1);
+    postAs(peer, reader, "/changes/read", "{'readToken':%s}".formatted(changes.get("readToken")))
+        .getJson();
+    assertThat(getAs(peer, reader, "/changes").get("editCount").asInt()).isZero();
+  }
+
   private String insertMarkedParagraph(String text, int from, int to) throws Exception {
     return peer.insertNode(
             "root",

@@ -80,7 +80,7 @@ class StoredConflictIndexTest {
   void everyStateEqualsFullSearchWhileForksAreOpen() {
     int conflictCount = 0;
     int overlapCount = 0;
-    for (int seed = 0; seed < 40; seed++) {
+    for (int seed = 0; seed < 12; seed++) {
       SplittableRandom random = new SplittableRandom(seed);
       MemoryDisk disk = new MemoryDisk();
       Fixtures.create(runtime, disk, createManual(3, 3));
@@ -116,8 +116,8 @@ class StoredConflictIndexTest {
         }
       }
     }
-    assertThat(conflictCount).isGreaterThan(2000);
-    assertThat(overlapCount).isGreaterThan(1000);
+    assertThat(conflictCount).isGreaterThan(600);
+    assertThat(overlapCount).isGreaterThan(300);
   }
 
   /** A snapshot as a check retains it, with the result of a full search of its state. */

@@ -1,5 +1,7 @@
 package keel.peer.control;
 
+import static keel.peer.control.Message.REQUEST;
+
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
@@ -33,8 +35,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The approval status of the sections of one state. It verifies signatures, so use a worker. */
 public final class Approvals {
-  private static final String REQUEST = "request";
-
   /** A sheet's footer has limited width, so further signatures are only counted. */
   private static final int MAX_LISTED_SIGNATURE_COUNT = 3;
 

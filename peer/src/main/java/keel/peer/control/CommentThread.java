@@ -3,6 +3,7 @@ package keel.peer.control;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import keel.core.Id;
 import keel.core.view.ContentIds;
 import org.jspecify.annotations.Nullable;
@@ -43,12 +44,14 @@ public record CommentThread(
 
   /**
    * Returns whether {@code isOwn} accepts a participant or addressee, or a message has "@" and the
-   * first or whole name.
+   * start of one of {@code names}, up to its first space.
    */
-  public boolean concernsPerson(String name, Predicate<String> isOwn, EditAuthors authors) {
+  public boolean concernsPerson(List<String> names, Predicate<String> isOwn, EditAuthors authors) {
     Pattern mention =
         Pattern.compile(
-            "(?iu)@" + Pattern.quote(name.strip().split(" ", 2)[0]) + "(?![\\p{L}\\p{N}])");
+            names.stream()
+                .map(name -> Pattern.quote(name.strip().split(" ", 2)[0]))
+                .collect(Collectors.joining("|", "(?iu)@(?:", ")(?![\\p{L}\\p{N}])")));
     return addressees.stream().anyMatch(isOwn)
         || authors.listAuthors(unresolvedIds).stream().anyMatch(isOwn)
         || messages.stream()

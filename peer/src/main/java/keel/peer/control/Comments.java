@@ -1,5 +1,9 @@
 package keel.peer.control;
 
+import static keel.peer.control.Message.COMMENT;
+import static keel.peer.control.Message.REPLY;
+import static keel.peer.control.Message.RESOLUTION;
+
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -29,9 +33,6 @@ import org.jspecify.annotations.Nullable;
 /** Reads the comments of one state, and plans the operations that add to them. */
 public record Comments(StateView state) {
   private static final Pattern ID_RANGE = Pattern.compile("(\\S+) (\\d{1,7})");
-  private static final String COMMENT = "comment";
-  private static final String REPLY = "reply";
-  private static final String RESOLUTION = "resolution";
 
   /** The last field of a resolution that applied the thread's proposal. */
   private static final String APPLIED = "applied";

@@ -2,7 +2,10 @@ package keel.peer.control;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import keel.core.Id;
+import keel.core.view.Annotations;
+import keel.core.view.StateView;
 
 /** What one person wrote. {@code id} is that of its annotation. */
 public record Message(Id id, String encodedAuthor, long timeMillis, String text) {
@@ -11,6 +14,31 @@ public record Message(Id id, String encodedAuthor, long timeMillis, String text)
 
   /** The number of fields that {@link #encodeFields} writes. */
   static final int FIELD_COUNT = 4;
+
+  static final String COMMENT = "comment";
+  static final String REPLY = "reply";
+  static final String RESOLUTION = "resolution";
+  static final String REQUEST = "request";
+
+  private static final Set<String> KINDS = Set.of(COMMENT, REPLY, RESOLUTION, REQUEST);
+
+  /** Receives a message with its kind, and the node that stores it. */
+  public interface Visitor {
+    void visitMessage(String kind, Id holder, Message message);
+  }
+
+  /** Reports the messages of all fetched nodes. */
+  public static void forEachMessage(StateView state, Visitor visitor) {
+    Annotations annotations = new Annotations(state);
+    for (Id holder : annotations.listAnnotatedNodes()) {
+      for (Annotations.Annotation annotation : annotations.listAnnotations(holder)) {
+        List<String> fields = Fields.splitFields(annotation.content());
+        if (fields.size() >= FIELD_COUNT && KINDS.contains(fields.getFirst())) {
+          visitor.visitMessage(fields.getFirst(), holder, fromFields(annotation.id(), fields));
+        }
+      }
+    }
+  }
 
   static String encodeFields(String kind, String encodedAuthor, String text) {
     return Fields.joinFields(kind, encodedAuthor, System.currentTimeMillis(), text);

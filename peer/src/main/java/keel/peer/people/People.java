@@ -393,10 +393,27 @@ public final class People {
   }
 
   /** Returns the present and former names of a person. */
-  List<String> listNames(String personId) {
+  public List<String> listNames(String personId) {
     return listGrants(personId)
         .filter(this::isAuthentic)
         .map(each -> each.getGrant().name())
+        .distinct()
+        .toList();
+  }
+
+  /** Returns the other names of whoever is now called {@code name}, the latest first. */
+  public List<String> listFormerNames(String name) {
+    return grantsByPerson.entrySet().stream()
+        .filter(
+            entry ->
+                entry.getValue().stream().anyMatch(each -> each.getGrant().name().equals(name)))
+        .map(entry -> findPerson(entry.getKey()))
+        .filter(person -> person != null && person.name().equals(name))
+        .flatMap(
+            person ->
+                listGrants(person.id()).filter(this::isAuthentic).toList().reversed().stream())
+        .map(each -> each.getGrant().name())
+        .filter(each -> !each.equals(name))
         .distinct()
         .toList();
   }

@@ -40,7 +40,9 @@ class EditAuthorsTest {
 
     CommentThread thread = new Comments(site.document).listThreads().getFirst();
     assertThat(typists)
-        .allMatch(name -> thread.concernsPerson(name, name::equals, new EditAuthors(site)));
-    assertThat(thread.concernsPerson("Eve", "Eve"::equals, new EditAuthors(site))).isFalse();
+        .allMatch(
+            name -> thread.concernsPerson(List.of(name), name::equals, new EditAuthors(site)));
+    assertThat(thread.concernsPerson(List.of("Eve"), "Eve"::equals, new EditAuthors(site)))
+        .isFalse();
   }
 }

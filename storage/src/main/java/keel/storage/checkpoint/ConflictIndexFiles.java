@@ -24,9 +24,10 @@ import org.jspecify.annotations.Nullable;
  * belongs to another checkpoint or build is ignored, and no failure here fails a replica. Used by
  * one job at a time. See journal/stored-conflict-index.md.
  *
- * <p>Both files are {@link FileFormat} envelopes. {@value #INDEX_NAME} has a random index id,
- * the checksum of the code that derived it, and the index. {@value #CHANGES_NAME} is replaced after each checkpoint. It has the release with its
- * merge rules, the checkpoint id, the index id, and the changes between that index and checkpoint.
+ * <p>Both files are {@link FileFormat} envelopes. {@value #INDEX_NAME} has a random index id, the
+ * checksum of the code that derived it, and the index. {@value #CHANGES_NAME} is replaced after
+ * each checkpoint. It has the release with its merge rules, the checkpoint id, the index id, and
+ * the changes between that index and checkpoint.
  */
 public final class ConflictIndexFiles {
   public static final String INDEX_NAME = "conflict-index";
@@ -122,7 +123,9 @@ public final class ConflictIndexFiles {
 
   private @Nullable ByteReader readIndex(long expectedId) {
     ByteReader input = readPayload(INDEX_NAME, FileFormat.CONFLICT_INDEX);
-    return input != null && input.readLong() == expectedId && input.readLong() == CoreChecksum.VALUE ? input : null;
+    return input != null && input.readLong() == expectedId && input.readLong() == CoreChecksum.VALUE
+        ? input
+        : null;
   }
 
   private @Nullable ByteReader readPayload(String name, FileFormat format) {

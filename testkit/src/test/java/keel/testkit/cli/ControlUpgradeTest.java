@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import keel.testkit.process.Directories;
 import keel.testkit.process.Json;
@@ -65,9 +66,18 @@ class ControlUpgradeTest {
     assertFieldsKept(
         Json.MAPPER.valueToTree(Json.parseLines(readExpected(name, "releases.jsonl"))),
         client.getJson("/releases").get("items"));
+    // Format 4 listed no message.
+    Map<Boolean, List<JsonNode>> auditLinesByIsMessage =
+        Json.parseLines(queryPeer("audit", data)).stream()
+            .collect(
+                Collectors.partitioningBy(line -> line.get("type").asText().equals("message")));
     assertFieldsKept(
         Json.MAPPER.valueToTree(Json.parseLines(readExpected(name, "audit.jsonl"))),
-        Json.MAPPER.valueToTree(Json.parseLines(queryPeer("audit", data))));
+        Json.MAPPER.valueToTree(auditLinesByIsMessage.get(false)));
+    assertThat(auditLinesByIsMessage.get(true))
+        .map(line -> line.get("kind").asText() + " " + line.get("text").asText())
+        .contains(
+            "comment Is the shim needed?", "reply Agreed", "resolution ", "request Before Friday");
     for (JsonNode item : Json.parseLines(readExpected(name, "approvals.jsonl"))) {
       assertFieldsKept(
           ((ObjectNode) item.get("shown")).retain("status", "approval", "decisions", "requests"),

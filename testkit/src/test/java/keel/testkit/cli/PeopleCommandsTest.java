@@ -4,6 +4,7 @@ import static keel.testkit.cli.Workspace.KEEL;
 import static keel.testkit.cli.Workspace.assertFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -11,6 +12,7 @@ import java.nio.file.Path;
 import java.util.List;
 import keel.testkit.process.CommandResult;
 import keel.testkit.process.Launcher;
+import keel.testkit.process.PeerClient;
 import keel.testkit.process.PeerProcess;
 import org.junit.jupiter.api.Test;
 
@@ -45,6 +47,18 @@ class PeopleCommandsTest extends ProcessFixture {
     runAs(token, "comments", "reply", comment, "No");
     assertThat(runAs(token, "comments", "list", "--mine")).contains("Too long", "No");
     assertThat(KEEL.runCommand("check", "--data", data).exitStatus()).isEqualTo(1);
+    PeerClient client = peer.createClient();
+    client
+        .sendRequest(
+            client
+                .createRequest("/comments/" + comment + "/replies")
+                .setHeader("Authorization", "Bearer " + token.strip())
+                .POST(BodyPublishers.ofString("{\"text\":\"Unseen\"}"))
+                .build())
+        .requireSuccess();
+    assertThat(runAs(token, "comments", "resolve", comment)).contains("hasUnseenMessages");
+    assertThat(runAs(token, "comments", "list")).contains("Unseen");
+    runAs(token, "comments", "reply", comment, "Seen");
     runAs(token, "comments", "resolve", comment);
     runAs(token, "approvals", "request", "--note=Baseline", "root");
     assertThat(runAs(token, "approvals", "queue", "--mine")).contains("Baseline");

@@ -16,6 +16,7 @@ import keel.formats.jsonl.NodeJson;
 import keel.formats.presentation.Presenter;
 import keel.peer.api.admin.StatusJson;
 import keel.peer.control.Decision;
+import keel.peer.control.Message;
 import keel.peer.http.JsonFields;
 import keel.peer.people.Claim;
 import keel.peer.people.People;
@@ -50,6 +51,7 @@ public final class AuditExport {
       people.listStatements(_ -> true).forEach(this::writeStatement);
       writeUnsignedReleases(snapshot);
       writeDecisions(snapshot);
+      Message.forEachMessage(snapshot, this::writeMessage);
       writeEdits(snapshot);
     } catch (UncheckedIOException e) {
       throw e.getCause();
@@ -145,6 +147,19 @@ public final class AuditExport {
                   json.writeStringField("reason", leaf.reason());
                   json.writeBooleanField("isSelfApproval", leaf.isSelfApproval());
                 }));
+  }
+
+  private void writeMessage(String kind, Id holder, Message message) {
+    writeLine(
+        "message",
+        json -> {
+          json.writeStringField("id", message.id().toString());
+          json.writeStringField("author", people.formatAuthor(message.encodedAuthor()));
+          json.writeStringField("time", Instant.ofEpochMilli(message.timeMillis()).toString());
+          json.writeStringField("kind", kind);
+          json.writeStringField("node", holder.toString());
+          json.writeStringField("text", message.text());
+        });
   }
 
   private void writeEdits(DocumentSnapshot snapshot) {

@@ -101,16 +101,17 @@ record CommentListResource(ApiContext context, PresentationQueries queries) impl
       return _ -> true;
     } else if (people.hasGrants()) {
       Person person = context.authorizer().requireRole(exchange, Role.READER).person();
+      List<String> names = people.listNames(person.id());
       return thread ->
           thread.concernsPerson(
-              person.name(), author -> person.id().equals(people.findAuthorId(author)), authors);
+              names, author -> person.id().equals(people.findAuthorId(author)), authors);
     }
     String name = exchange.getQueryParameter("reader");
     if (name == null || name.isEmpty()) {
       throw HttpException.createBadRequest(
           "in a manual without people, mine=true needs the parameter reader");
     }
-    return thread -> thread.concernsPerson(name, name::equalsIgnoreCase, authors);
+    return thread -> thread.concernsPerson(List.of(name), name::equalsIgnoreCase, authors);
   }
 
   private static void writeThread(

@@ -137,7 +137,22 @@ record CommentResource(ApiContext context, PresentationQueries queries, KeyedEdi
           "unknown_comment",
           "this peer has no comment " + JsonReader.quoteValue(exchange.getPathParameter()));
     }
-    edits.submitEdit(exchange, author, planner.apply(thread, author), KeyedEdits::encodeReceipt);
+    List<String> seen = request.findList("seen");
+    boolean hasUnseenMessages =
+        seen != null
+            && thread.resolution() == null
+            && thread.messages().stream().anyMatch(each -> !seen.contains(each.id().toString()));
+    edits.submitEdit(
+        exchange,
+        author,
+        planner.apply(thread, author),
+        receipt ->
+            json -> {
+              KeyedEdits.encodeReceipt(receipt).writeFields(json);
+              if (hasUnseenMessages) {
+                json.writeBooleanField("hasUnseenMessages", true);
+              }
+            });
   }
 
   private static Operation planResolution(

@@ -17,6 +17,7 @@ import keel.core.document.DocumentSnapshot;
 import keel.core.history.ChangeHistory;
 import keel.core.history.ChangeReader;
 import keel.core.history.EditSubjects;
+import keel.core.history.ReadMark;
 import keel.formats.json.Json;
 import keel.formats.json.JsonReader;
 import keel.formats.presentation.Presenter;
@@ -152,15 +153,19 @@ final class ChangeResource {
       body.expectEnd();
       String reader = authorizeReader(exchange, name);
       ReadMarks.Token read = decoded;
+      People people = context.authorizer().getPeople();
       DocumentSnapshot snapshot = context.replica().getDocument().createSnapshot();
       exchange.runStepOn(
           context.requestWorker(),
           _ -> {
+            List<String> formerNames = people.listFormerNames(reader);
             marks.advanceMark(
                 reader,
+                formerNames,
                 read != null
                     ? read
-                    : ReadMarks.Token.between(marks.getMark(reader), snapshot.createReadMark()));
+                    : ReadMarks.Token.between(
+                        marks.getMark(reader, formerNames), snapshot.createReadMark()));
             exchange.sendJson(json -> json.writeStringField("reader", reader));
           });
     }
@@ -213,13 +218,14 @@ final class ChangeResource {
   private UnreadEdits readEdits(Query query, StoredHistory history, Presenter presenter) {
     ListingKey key = query.key;
     ChangeReader reader = new ChangeReader(key.reader, query.people.listInvalidKeyIds());
+    ReadMark mark = marks.getMark(key.reader, query.people.listFormerNames(key.reader));
     UnreadEdits retained = pagedListings.findValue(key);
-    if (retained != null && isValid(retained, history)) {
+    if (retained != null && isValid(retained, mark, history)) {
       return retained;
     }
     UnreadEdits unread = cache.takeValue(); // An exception leaves it incomplete.
-    if (unread == null || !unread.reader.equals(reader) || !isValid(unread, history)) {
-      unread = new UnreadEdits(reader, marks.getMark(key.reader), deviceId);
+    if (unread == null || !unread.reader.equals(reader) || !isValid(unread, mark, history)) {
+      unread = new UnreadEdits(reader, mark, deviceId);
     }
     if (!getListingId(unread).equals(key.listing)) {
       unread.advanceTo(history, presenter);
@@ -228,9 +234,8 @@ final class ChangeResource {
     return unread;
   }
 
-  private boolean isValid(UnreadEdits unread, StoredHistory history) {
-    return unread.mark.version().getDigest()
-            == marks.getMark(unread.reader.name()).version().getDigest()
+  private static boolean isValid(UnreadEdits unread, ReadMark mark, StoredHistory history) {
+    return unread.mark.version().getDigest() == mark.version().getDigest()
         && SiteRanges.subtract(unread.end.version(), history.snapshot().getVersion()).isEmpty()
         && unread.missingCounterCount
             == history.edits().countMissingCounters(unread.mark.version(), unread.end.version());

@@ -5,11 +5,14 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import keel.core.ByteReader;
 import keel.core.ByteWriter;
@@ -125,13 +128,20 @@ public final class ReadMarks {
     }
   }
 
-  ReadMark getMark(String reader) {
-    return marksByReader.getOrDefault(reader, firstMark);
+  /**
+   * A renamed {@code reader} goes on from the mark of the first of {@code formerNames} with one.
+   */
+  ReadMark getMark(String reader, List<String> formerNames) {
+    return Stream.concat(Stream.of(reader), formerNames.stream())
+        .map(marksByReader::get)
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(firstMark);
   }
 
   /** Adds the edits of {@code token} durably. It waits for the disk. */
-  synchronized void advanceMark(String reader, Token token) {
-    ReadMark mark = getMark(reader);
+  synchronized void advanceMark(String reader, List<String> formerNames, Token token) {
+    ReadMark mark = getMark(reader, formerNames);
     if (!SiteRanges.subtract(token.added.version(), mark.version()).isEmpty()) {
       FixedVersion.Builder union = new FixedVersion.Builder();
       mark.version().forEachSite(union);

@@ -2,6 +2,7 @@ package keel.peer.api.review;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.Set;
 import keel.core.FixedVersion;
 import keel.core.history.ReadMark;
@@ -19,7 +20,7 @@ class ReadMarksTest {
 
     ReadMarks reopened = ReadMarks.open(new DataDirectory(disk), createMark(5));
 
-    assertThat(reopened.getMark("Ada").version().getCounter(1)).isLessThanOrEqualTo(1);
+    assertThat(reopened.getMark("Ada", List.of()).version().getCounter(1)).isLessThanOrEqualTo(1);
   }
 
   private static ReadMark createMark(int counter) {
