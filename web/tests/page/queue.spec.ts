@@ -198,3 +198,35 @@ test("a rename behind a waiting command survives a reload", async ({ openSection
   await page.goto(url);
   await expect(getRow(page, "1.2 X")).toBeVisible();
 });
+
+for (const isFormatSaved of [false, true]) {
+  test(`after a reload, a notice says whether the queued undo of ${isFormatSaved ? "saved" : "queued"} formatting is lost`, async ({
+    openSection,
+  }) => {
+    const section = await openSection(createParagraph("Set 105"));
+    const { page, peer } = section;
+    let isBlocked = !isFormatSaved;
+    await page.route(EDITS_URL, (route) => (isBlocked ? route.abort() : route.continue()));
+    await section.selectText("Set 10|5", "Set 105|");
+    await Promise.all([page.waitForRequest(EDITS_URL), page.keyboard.press("Control+b")]);
+    if (isFormatSaved) await waitUntilSaved(page);
+    isBlocked = true;
+    // This edit is the request in flight if the formatting is saved, so the undos stay unsent.
+    await page.keyboard.press("End");
+    await Promise.all([page.waitForRequest(EDITS_URL), page.keyboard.type("0")]);
+    await page.keyboard.press("Control+z");
+    await page.keyboard.press("Control+z");
+    await expect
+      .poll(() => page.evaluate(() => JSON.stringify({ ...localStorage })))
+      .toContain("undoneGroup");
+    await page.reload();
+    await expect(page.getByTestId("save-state")).toContainText("Not saved yet");
+    isBlocked = false;
+    await waitUntilSaved(page);
+    await expectTexts(page, ["Set 105"]);
+    expect(JSON.stringify(await peer.exportNodes()).includes('"bold"')).toBe(isFormatSaved);
+    await expect(page.getByText("An undo in a tab that was closed")).toHaveCount(
+      isFormatSaved ? 1 : 0,
+    );
+  });
+}

@@ -36,8 +36,10 @@ export class SaveReporter {
         await this.waitForCatchUp();
         this.waitingQueueCount--;
       }
-      // Only the closed tab knew the edits that an unsent undo names.
-      if (this.session.adoptQueue(key).some(({ kind, batch }) => kind === "undo" && !batch)) {
+      // Only the closed tab knew the saved edits that an unsent undo names.
+      const isLost = (intent: Intent) =>
+        intent.kind === "undo" && !intent.batch && !intent.isGroupQueued;
+      if (this.session.adoptQueue(key).some(isLost)) {
         const message = "An undo in a tab that was closed did not take effect. Check that section.";
         this.host.showNotice({ message, tone: "warning", isPersistent: true });
       }
