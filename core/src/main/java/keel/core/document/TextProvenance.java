@@ -1,14 +1,20 @@
 package keel.core.document;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import keel.core.Id;
+import keel.core.conflict.ConditionRecord;
 import keel.core.paragraph.NodeText;
 import keel.core.state.Node;
 import keel.core.state.NodeSource;
 import keel.core.state.OrderKeys;
+import keel.core.state.PackedIds;
 import keel.core.state.Run;
 import keel.core.state.SiteTable;
 import keel.core.tree.DeleteContext;
@@ -58,10 +64,25 @@ public final class TextProvenance {
     return runs;
   }
 
-  /** Returns the sites that have written the characters and entries of the nodes {@code ids}. */
+  /**
+   * Returns the sites that have written the characters and entries of the nodes {@code ids}, or
+   * have changed the conditions that apply to them.
+   */
   public List<Long> listSites(Collection<Id> ids) {
-    return Arrays.stream(
-            DeleteContext.listLatestIds(nodes, ids.stream().map(view::lookUp).toList()))
+    List<Node> members = ids.stream().map(view::lookUp).toList();
+    LongList latestIds = new LongArrayList(DeleteContext.listLatestIds(nodes, members));
+    LongSet visitedIds = new LongOpenHashSet();
+    for (Node member : members) {
+      for (Node node = member;
+          node != null && node.state.isVisible() && visitedIds.add(node.id);
+          node = nodes.getParent(node)) {
+        for (Node holder : Joins.listMembers(nodes, node)) {
+          ConditionRecord.listRecords(holder, ConditionRecord.Kind.CHANGE)
+              .forEach(change -> latestIds.add(change.origin()));
+        }
+      }
+    }
+    return Arrays.stream(PackedIds.createContext(latestIds))
         .mapToObj(id -> sites.unpack(id).site())
         .toList();
   }

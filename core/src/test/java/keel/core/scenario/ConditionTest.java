@@ -11,6 +11,8 @@ import keel.core.Id;
 import keel.core.NodeContent;
 import keel.core.Operation;
 import keel.core.Position;
+import keel.core.document.TextProvenance;
+import keel.core.view.CachingView;
 import org.junit.jupiter.api.Test;
 
 /** The hulls of a text change only by an author who saw it, or with a conflict. */
@@ -86,6 +88,25 @@ class ConditionTest {
     peer.setAttribute("T", "condition", "H-101");
     peer.apply(new Operation.Move(peer.getId("a"), peer.getId("U"), Position.LAST), base);
     assertThat(peer.describeConflicts()).containsExactly("concurrent_condition:a");
+  }
+
+  @Test
+  void versionOfAPageCoversTheMarksOfItsAncestors() {
+    List<Peer> peers = Scenario.createPeers(TREE, 3);
+    peers.get(1).setAttribute("T", "condition", "H-101");
+    Peer.synchronize(peers);
+    Peer peer = peers.getLast();
+    Id section = peer.getId("U");
+    List<Id> version =
+        new TextProvenance(new CachingView(peer.document))
+            .listSites(List.of(section, peer.getId("d"))).stream()
+                .map(site -> new Id(site, peer.document.getVersion().getCounter(site)))
+                .toList();
+    peer.apply(
+        new Operation.Insert(section, Position.LAST, NodeContent.of("para", "", "Stop.")),
+        new Operation.Splice(peer.getId("d"), 0, 0, "Lock it. ", null),
+        new Operation.Base(version, Map.of()));
+    assertThat(peer.describeConflicts()).isEmpty();
   }
 
   @Test
