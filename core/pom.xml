@@ -27,6 +27,8 @@
             <configuration>
               <includes>
                 <include>keel/core/MemoryNodeStore.class</include>
+                <include>keel/testing/ExpectedFailureInterceptor.class</include>
+                <include>keel/testing/ExpectedToFail.class</include>
               </includes>
             </configuration>
           </execution>

@@ -283,7 +283,7 @@ paths:
   /api/v1/export:
     get:
       operationId: exportManual
-      summary: A snapshot, in the same bytes on all peers that hold the same edits
+      summary: A snapshot, in the same bytes on all peers that hold the same edits, except in `pdf`
       parameters:
         - { name: format, in: query, schema: { enum: [jsonl, xml, html, zip, site, pdf], default: jsonl } }
         - { name: wholeSides, in: query, description: "Reads from the history the text that a side lists as […]; needs jsonl and the present state", schema: { type: boolean, default: false } }

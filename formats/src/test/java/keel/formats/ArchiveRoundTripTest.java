@@ -21,6 +21,7 @@ import keel.core.Operation;
 import keel.core.Position;
 import keel.core.document.Document;
 import keel.formats.xml.Reserved;
+import keel.testing.ExpectedToFail;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -105,5 +106,37 @@ class ArchiveRoundTripTest {
                 List.of())));
     assertThat(printText(reimportArchive(document, directory, "a.dita")))
         .isEqualTo("a a a 1. Open Slowly");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/dita-archive-differs-from-manual.md",
+      symptom = "missing: #a/slowly")
+  void referenceToTheImportedIdOfAFlattenedElementKeepsATarget() throws IOException {
+    Document document =
+        importSources(
+            directory,
+            "a.dita",
+            formatTask(
+                "a",
+                "<context><p><xref href='#a/slowly'/></p><p id='slowly'>Slowly</p></context>"
+                    + "<steps><step><cmd>Open</cmd></step></steps>"));
+    applyEdit(
+        document,
+        new Operation.Move(
+            findNode(document, "Slowly").id(), listIds(document, "cmd").getFirst(), Position.LAST));
+    assertThat(printText(reimportArchive(document, directory, "a.dita")))
+        .doesNotContain("[missing");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an XML export omits the attributes of Keel",
+      symptom = "to contain key: .keel-hull-H1")
+  void hullListSurvivesTheArchive() throws IOException {
+    Document document = importSources(directory, "a.dita", formatTopic("a", "<p>50</p>"));
+    applyEdit(document, new Operation.SetAttribute(document.getRootId(), "keel-hull-H1", ""));
+    Document imported = reimportArchive(document, directory, "a.dita");
+    assertThat(imported.getNode(imported.getRootId()).attributes()).containsKey("keel-hull-H1");
   }
 }

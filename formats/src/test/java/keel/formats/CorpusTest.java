@@ -37,7 +37,7 @@ class CorpusTest {
 
   @BeforeEach
   void requireCorpus() {
-    assumeTrue(Files.isDirectory(XmlFixture.CORPUS), "the corpus is not beside the checkout");
+    XmlFixture.assumeCorpus();
   }
 
   @ParameterizedTest

@@ -1,7 +1,6 @@
 package keel.formats;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -197,7 +196,7 @@ class DitaValidityTest {
   @ValueSource(strings = {"User_Guide", "Integrator_admin", "master_control", "proposal_template"})
   void editedRealManualStaysValid(String name) throws Exception {
     Path source = XmlFixture.CORPUS.resolve("dita/thunderbird/" + name + ".ditamap");
-    assumeTrue(Files.exists(source), "KEEL_CORPUS does not name the corpus");
+    XmlFixture.assumeCorpus();
     assertValidAfterOperations(source, Math.ceilDiv(SEED_COUNT, 24), 300);
   }
 

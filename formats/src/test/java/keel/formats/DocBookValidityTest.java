@@ -87,7 +87,7 @@ class DocBookValidityTest {
   @Test
   void editedRealManualStaysValid() throws Exception {
     Path source = XmlFixture.CORPUS.resolve("docbook4/author-guide/LDP-Author-Guide.xml");
-    assumeTrue(Files.exists(source));
+    XmlFixture.assumeCorpus();
     Document document = XmlFixture.importDocument(source);
     applyRandomEdits(document, new SplittableRandom(7), 600);
     Path file =

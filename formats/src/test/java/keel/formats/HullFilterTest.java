@@ -14,7 +14,6 @@ import static keel.formats.XmlFixture.applyEdit;
 import static keel.formats.XmlFixture.findNode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -38,12 +37,12 @@ import keel.formats.jsonl.ExportScope;
 import keel.formats.picture.BlobSource;
 import keel.formats.presentation.Hulls;
 import keel.formats.presentation.ManualTree;
+import keel.testing.ExpectedToFail;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each manual has the hulls H1, H2 and H3, and is exported for H2. */
 class HullFilterTest {
@@ -322,7 +321,7 @@ class HullFilterTest {
   }
 
   @Test
-  @ExpectedToFail
+  @ExpectedToFail(symptom = "Procedure 1-1 For H2")
   void titledProcedureKeepsItsNumberInDocBook() throws IOException {
     String procedure =
         "<procedure condition='%1$s'><title>For %1$s</title><step><para>Go.</para></step></procedure>";
@@ -484,7 +483,7 @@ class HullFilterTest {
   @ValueSource(
       strings = {"docbook4/gnucash/index.docbook", "dita/thunderbird/master_control.ditamap"})
   void realManualWithRandomMarkingsStaysValid(String path) throws Exception {
-    assumeTrue(Files.exists(XmlFixture.CORPUS));
+    XmlFixture.assumeCorpus();
     Document document = addHulls(XmlFixture.importDocument(XmlFixture.CORPUS.resolve(path)));
     int unfilteredLength = exportBytes(document, ExportFormat.ZIP, null).length;
     SplittableRandom random = new SplittableRandom(1);

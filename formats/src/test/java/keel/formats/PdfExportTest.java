@@ -37,6 +37,7 @@ import keel.formats.comparison.Comparison;
 import keel.formats.importer.ImportedManual;
 import keel.formats.jsonl.ExportScope;
 import keel.formats.presentation.Hulls;
+import keel.testing.ExpectedToFail;
 import org.apache.pdfbox.Loader;
 import org.apache.pdfbox.pdmodel.PDDocument;
 import org.apache.pdfbox.pdmodel.PDResources;
@@ -47,7 +48,6 @@ import org.apache.pdfbox.text.PDFTextStripper;
 import org.apache.pdfbox.text.TextPosition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Reads the exported sheets with PDFBox, which shares no layout code with the renderer. */
 class PdfExportTest {
@@ -372,7 +372,17 @@ class PdfExportTest {
   }
 
   @Test
-  @ExpectedToFail("FOP embeds a JPEG file unchanged, and a PDF viewer ignores its EXIF data.")
+  @ExpectedToFail(value = "The embedded fonts have no Hangul.", symptom = "U\\+D1A0")
+  void printsKoreanText() throws IOException {
+    String chapter = "<chapter><title>A</title><para>토크</para></chapter>";
+
+    assertThat(exportSheets(importBook(chapter)).joinTexts()).contains("토크");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "FOP embeds a JPEG file unchanged, and a PDF viewer ignores its EXIF data.",
+      symptom = "100 to be greater than: 200")
   void printsAJpegInItsExifOrientation() throws IOException {
     ByteArrayOutputStream plain = new ByteArrayOutputStream();
     ImageIO.write(new BufferedImage(200, 100, BufferedImage.TYPE_INT_RGB), "jpg", plain);

@@ -16,7 +16,6 @@ import static keel.formats.XmlFixture.exportText;
 import static keel.formats.XmlFixture.findNode;
 import static keel.formats.XmlFixture.formatModule;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -133,7 +132,7 @@ class PresentedExportTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void realManualsOfOtherVocabulariesGiveValidFiles(boolean isDita) throws Exception {
-    assumeTrue(Files.isDirectory(XmlFixture.CORPUS), "the corpus is not beside the checkout");
+    XmlFixture.assumeCorpus();
     Document document =
         importSources(directory, isDita ? DITA_SOURCES : new String[] {"a.xml", BOOK});
     List<Path> sources =

@@ -4,11 +4,9 @@ import static keel.formats.SourceFixture.extractText;
 import static keel.formats.SourceFixture.formatBook;
 import static keel.formats.XmlFixture.findNode;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -170,7 +168,7 @@ class SiteExportTest {
         "dita/thunderbird/Integrator_admin.ditamap"
       })
   void siteOfARealManualHasEveryLineOfTheHtmlExport(String path) throws IOException {
-    assumeTrue(Files.exists(XmlFixture.CORPUS));
+    XmlFixture.assumeCorpus();
     Document document = XmlFixture.importDocument(XmlFixture.CORPUS.resolve(path));
     Map<String, String> files =
         XmlFixture.readArchive(XmlFixture.exportBytes(document, ExportFormat.SITE));

@@ -14,9 +14,9 @@ import java.util.List;
 import java.util.zip.CRC32;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
+import keel.testing.ExpectedToFail;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SourceArchiveTest {
   private static final int FLAGS_OFFSET = 6;
@@ -60,7 +60,9 @@ class SourceArchiveTest {
   }
 
   @Test
-  @ExpectedToFail("Only a publication module names the files that belong together.")
+  @ExpectedToFail(
+      value = "Only a publication module names the files that belong together.",
+      symptom = "the archive has several main files")
   void moduleIsImportedWithTheRepositoryBesideIt() throws IOException {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     try (ZipOutputStream zip = new ZipOutputStream(output)) {

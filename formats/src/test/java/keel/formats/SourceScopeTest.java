@@ -35,12 +35,12 @@ import keel.core.document.Document;
 import keel.formats.importer.ImportOptions;
 import keel.formats.presentation.MovedScopes;
 import keel.formats.xml.Reserved;
+import keel.testing.ExpectedToFail;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An id, key or path names the same element after a move, a further import and an export. */
 class SourceScopeTest {
@@ -489,7 +489,7 @@ class SourceScopeTest {
 
   /** Such a paste stored only the type, text and attributes of the original. */
   @Test
-  @ExpectedToFail
+  @ExpectedToFail(symptom = "uncertain: this may be a copy")
   void stepThatAnEarlierReleaseCopiedKeepsItsWarning() throws IOException {
     assertThat(printUnboundCopy("Panel step")).endsWith("Panel hazard Isolate");
   }
@@ -577,7 +577,7 @@ class SourceScopeTest {
   }
 
   @Test
-  @ExpectedToFail
+  @ExpectedToFail(symptom = "The rest of its file is printed too")
   void entryOfAnEarlierImportPrintsOnlyTheTopicThatItNames() throws IOException {
     assertThat(printText(importWithoutSelection("<topicref href='a.dita#tug'/>")))
         .contains("Tug")

@@ -22,12 +22,12 @@ import keel.core.Position;
 import keel.core.document.Document;
 import keel.formats.importer.ImportedManual;
 import keel.formats.xml.SignalWords;
+import keel.testing.ExpectedToFail;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WarningsTest {
   private static final String BORDER =
@@ -127,7 +127,7 @@ class WarningsTest {
   }
 
   @Test
-  @ExpectedToFail
+  @ExpectedToFail(symptom = "Caution CAUTION: Hot")
   void signalWordOfAWordParagraphIsPrintedOnce() throws IOException {
     ImportedManual manual = new WordFixture(directory).importBody(formatParagraph("CAUTION: Hot."));
 

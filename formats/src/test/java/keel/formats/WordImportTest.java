@@ -32,12 +32,12 @@ import keel.formats.importer.ImportException;
 import keel.formats.importer.ImportedManual;
 import keel.formats.importer.PendingChangesException;
 import keel.formats.importer.TrackedChanges;
+import keel.testing.ExpectedToFail;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the Word import keeps of a document, and what it reports. */
 class WordImportTest {
@@ -335,7 +335,9 @@ class WordImportTest {
   }
 
   @Test
-  @ExpectedToFail("A picture has no size of its own in the manual, and is printed by its pixels.")
+  @ExpectedToFail(
+      value = "A picture has no size of its own in the manual, and is printed by its pixels.",
+      symptom = "mediaobject.* to contain pattern: .*width")
   void iconKeepsItsSize() throws IOException {
     word.addFile("svg", "image", "a.bin", "<svg/>");
     ImportedManual manual =

@@ -41,6 +41,11 @@ final class XmlFixture {
 
   private XmlFixture() {}
 
+  /** Skips the test without the corpus. .ci/check-skipped-tests recognizes the message. */
+  static void assumeCorpus() {
+    assumeTrue(Files.isDirectory(CORPUS), "the corpus is not beside the checkout");
+  }
+
   static Document createDocument(NodeContent root) {
     Document document = Document.open(EmptyNodeStore.INSTANCE, 1, new SplittableRandom(1));
     applyEdit(document, new Operation.Insert(null, Position.LAST, root));

@@ -11,11 +11,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import keel.testing.ExpectedToFail;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A listed change has its true authors and values, in a comparison, a preview and the edits. */
 class ChangeDescriptionApiTest {
@@ -135,7 +135,9 @@ class ChangeDescriptionApiTest {
   }
 
   @Test
-  @ExpectedToFail("A revert edits deleted text as a request does that has not seen the deletion.")
+  @ExpectedToFail(
+      value = "A revert edits deleted text as a request does that has not seen the deletion.",
+      symptom = "but was: .*edited_while_deleted")
   void revertInASectionThatItsAuthorSawDeletedMakesNoConflict() throws Exception {
     peer.sendPost("/reverts", replaceAndDeleteSection()).getJson();
 
@@ -156,7 +158,9 @@ class ChangeDescriptionApiTest {
   }
 
   @Test
-  @ExpectedToFail("The merge of a delayed splice drops its marks if another marked the same digit.")
+  @ExpectedToFail(
+      value = "The merge of a delayed splice drops its marks if another marked the same digit.",
+      symptom = "could not find: ..subscript")
   void delayedSubscriptSurvivesAnExponentOnEqualDigits() throws Exception {
     writeEqualDigits("[" + EXPONENT + "]", "[{'from':2,'to':3,'type':'subscript'}]");
 

@@ -29,7 +29,8 @@ import org.xml.sax.helpers.DefaultHandler;
 /** Two peers edit an imported manual while disconnected, merge, and export the same valid XML. */
 @Timeout(300)
 class ConcurrentExportTest {
-  private static final Path CORPUS = Path.of("../../shared/corpus");
+  private static final Path CORPUS =
+      Path.of(System.getenv().getOrDefault("KEEL_CORPUS", "../../shared/corpus"));
   private static final Path SCHEMAS = Path.of("/usr/share/xml/docbook/schema");
   private static final String SCHEMA_5_2 = "/org/docbook/schemas/docbook/5.2CR5/rng/docbook.rng";
   private static final int EDIT_COUNT = 80;

@@ -15,10 +15,10 @@ import keel.core.Position;
 import keel.core.codec.Composer;
 import keel.simulateddisk.MemoryDisk;
 import keel.storage.composition.CompositionCodec;
+import keel.testing.ExpectedToFail;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A peer that holds recent edits only as part of its state. */
 class StateWithoutHistoryTest {
@@ -43,7 +43,7 @@ class StateWithoutHistoryTest {
   @Test
   @ExpectedToFail(
       value = "journal/bugs/joiner-sends-whole-manual.md",
-      withExceptions = AssertionError.class)
+      symptom = "Expecting actual not to be null")
   void differenceBeyondTheRecentHistoryIsNotTheWholeState() {
     Fixtures.create(runtime, disk, Fixtures.createManual(100, 100));
     Replica source = Fixtures.open(runtime, disk);
@@ -67,7 +67,7 @@ class StateWithoutHistoryTest {
   @Test
   @ExpectedToFail(
       value = "journal/bugs/retry-after-lost-history.md",
-      withExceptions = AssertionError.class)
+      symptom = "but was: EditReceipt")
   void retryOfARequestThatEightLaterOnesFollowedGetsTheFirstReply() {
     assertRetryGetsTheFirstReply(8, "Open the valve");
   }

@@ -3,8 +3,10 @@ package keel.core.intention;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import keel.core.intention.IntentionChecker.WorkloadType;
+import keel.testing.ExpectedToFail;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Histories that fail, or once did. See journal/bugs/conflicts-across-paragraphs.md. */
 class KnownTextFaultsTest {
@@ -253,10 +255,11 @@ class KnownTextFaultsTest {
     assertHistoriesPass(WorkloadType.MARKS, 20010533);
   }
 
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void retypedSideDoublesNoWord() {
-    assertHistoriesPass(WorkloadType.TRACED_CHARACTERS, 20002265, 16036065);
+  @ParameterizedTest
+  @ValueSource(longs = {20002265, 16036065})
+  @ExpectedToFail(symptom = "doubled token")
+  void retypedSideDoublesNoWord(long seed) {
+    assertHistoriesPass(WorkloadType.TRACED_CHARACTERS, seed);
   }
 
   @Test
@@ -288,7 +291,7 @@ class KnownTextFaultsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/intention-runs-sides.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "journal/intention-runs-sides.md", symptom = "doubled token")
   void hotParagraphDoublesNoToken() {
     assertHistoriesPass(WorkloadType.HOT_PARAGRAPH, 90000529);
   }

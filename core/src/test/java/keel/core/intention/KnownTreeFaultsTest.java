@@ -3,8 +3,10 @@ package keel.core.intention;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import keel.core.intention.IntentionChecker.WorkloadType;
+import keel.testing.ExpectedToFail;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Structural histories that have failed; see journal/bugs/steps-change-order-silently.md. */
 class KnownTreeFaultsTest {
@@ -226,7 +228,7 @@ class KnownTreeFaultsTest {
   @Test
   @ExpectedToFail(
       value = "the listed conflict is a changed order, and names no changed ancestor",
-      withExceptions = AssertionError.class)
+      symptom = "changed ancestors")
   void separatedTextChangesNoAncestors() {
     checkSeeds(WorkloadType.NESTING, 30002640);
   }
@@ -234,7 +236,7 @@ class KnownTreeFaultsTest {
   @Test
   @ExpectedToFail(
       value = "the listed conflict names only the reversed pair that an author recorded",
-      withExceptions = AssertionError.class)
+      symptom = "changed order")
   void changedOrderNamesEveryReversedStep() {
     checkSeeds(WorkloadType.NESTING, 200037117);
   }
@@ -266,7 +268,7 @@ class KnownTreeFaultsTest {
   @Test
   @ExpectedToFail(
       value = "the undo leaves the skip marker of its move",
-      withExceptions = AssertionError.class)
+      symptom = "visible undo of REGROUP")
   void undoneMoveRetiresNoRejectedMove() {
     checkSeeds(WorkloadType.NESTING, 8233810);
   }
@@ -277,13 +279,13 @@ class KnownTreeFaultsTest {
     checkSeeds(WorkloadType.STRUCTURE, 11012909);
   }
 
-  @Test
+  @ParameterizedTest
+  @CsvSource({"NESTING, 21071997", "STRUCTURE, 21076228"})
   @ExpectedToFail(
       value = "concurrent edits have changed the entries of the undone edit",
-      withExceptions = AssertionError.class)
-  void redoAndItsUndoRestoreTheirStates() {
-    checkSeeds(WorkloadType.NESTING, 21071997);
-    checkSeeds(WorkloadType.STRUCTURE, 21076228);
+      symptom = "immediate undo of UNDO")
+  void redoAndItsUndoRestoreTheirStates(WorkloadType type, long seed) {
+    checkSeeds(type, seed);
   }
 
   @Test

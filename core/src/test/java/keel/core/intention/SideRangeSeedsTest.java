@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.BitSet;
 import keel.core.intention.IntentionChecker.WorkloadType;
+import keel.testing.ExpectedToFail;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** See journal/intention-runs-text.md. */
 class SideRangeSeedsTest {
@@ -26,9 +29,7 @@ class SideRangeSeedsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a listed conflict hides two of them",
-      withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "a listed conflict hides two of them", symptom = "garbled sentence")
   void threeLiveTypistsAtOnePointAreAllShown() {
     assertHistoriesPass(WorkloadType.LIVE_TYPING, ClockMode.LIVE, 91014212);
   }
@@ -36,7 +37,7 @@ class SideRangeSeedsTest {
   @Test
   @ExpectedToFail(
       value = "the undo of a restore is a new join",
-      withExceptions = AssertionError.class)
+      symptom = "visible undo of RESTORE")
   void undoneSeparationLeavesAConcurrentUndoOfItsJoin() {
     assertHistoriesPass(WorkloadType.STRUCTURE, ClockMode.LIVE, 91023319);
   }
@@ -74,7 +75,7 @@ class SideRangeSeedsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "the part lacks the record", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "the part lacks the record", symptom = "lost condition")
   void restoredMarkOfContentThatIsSplitOffDuringItsRemovalIsListed() {
     assertHistoriesPass(WorkloadType.CONDITIONS, ClockMode.OFFLINE, 509593);
   }
@@ -85,7 +86,7 @@ class SideRangeSeedsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "the paragraphs are not adjacent", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "the paragraphs are not adjacent", symptom = "immediate undo of RESTORE")
   void separationFromAMovedHostIsUndone() {
     assertHistoriesPass(WorkloadType.NESTING, ClockMode.LIVE, 92004699);
   }
@@ -96,30 +97,33 @@ class SideRangeSeedsTest {
     assertHistoriesPass(WorkloadType.SURROGATE_PAIRS, ClockMode.LIVE, 200032397);
   }
 
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void sideKeepsTheWordBeforeItsRemovedLowerBound() {
-    assertHistoriesPass(WorkloadType.SENTENCES, ClockMode.OFFLINE, 200022495, 200043683);
+  @ParameterizedTest
+  @ValueSource(longs = {200022495, 200043683})
+  @ExpectedToFail(symptom = "invented sentence in a side")
+  void sideKeepsTheWordBeforeItsRemovedLowerBound(long seed) {
+    assertHistoriesPass(WorkloadType.SENTENCES, ClockMode.OFFLINE, seed);
   }
 
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void extendedSideKeepsAJoinedWord() {
-    assertHistoriesPass(WorkloadType.CHARACTERS, ClockMode.LIVE, 200039489, 200027451, 200042867);
+  @ParameterizedTest
+  @ValueSource(longs = {200039489, 200027451, 200042867})
+  @ExpectedToFail(symptom = "invented word in a side")
+  void extendedSideKeepsAJoinedWord(long seed) {
+    assertHistoriesPass(WorkloadType.CHARACTERS, ClockMode.LIVE, seed);
   }
 
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void extendedSideHasNoPartlyErasedWord() {
-    assertHistoriesPass(
-        WorkloadType.TRACED_CHARACTERS, ClockMode.LIVE, 200024670, 200003912, 200009387, 200013765);
+  @ParameterizedTest
+  @ValueSource(longs = {200024670, 200003912, 200009387, 200013765})
+  @ExpectedToFail(symptom = "invented word in a side")
+  void extendedSideHasNoPartlyErasedWord(long seed) {
+    assertHistoriesPass(WorkloadType.TRACED_CHARACTERS, ClockMode.LIVE, seed);
   }
 
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void conflictAcrossCompetingSplitsDoublesNoWord() {
-    assertHistoriesPass(WorkloadType.TRACED_WORDS, ClockMode.LIVE, 200023177);
-    assertHistoriesPass(WorkloadType.TRACED_CHARACTERS, ClockMode.OFFLINE, 200006063);
+  @ParameterizedTest
+  @CsvSource({"TRACED_WORDS, LIVE, 200023177", "TRACED_CHARACTERS, OFFLINE, 200006063"})
+  @ExpectedToFail(symptom = "doubled token")
+  void conflictAcrossCompetingSplitsDoublesNoWord(
+      WorkloadType type, ClockMode clockMode, long seed) {
+    assertHistoriesPass(type, clockMode, seed);
   }
 
   @Test
@@ -135,7 +139,7 @@ class SideRangeSeedsTest {
 
   /** See journal/intention-runs-sides.md. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
+  @ExpectedToFail(symptom = "doubled token")
   void sideRepeatsNoWordThatIsShownBeyondItsBounds() {
     assertThat(
             WorkloadType.HOT_PARAGRAPH.runHistory(ClockMode.OFFLINE, 200009229, new BitSet())

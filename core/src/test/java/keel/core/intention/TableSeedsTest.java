@@ -3,10 +3,10 @@ package keel.core.intention;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import keel.core.intention.IntentionChecker.WorkloadType;
+import keel.testing.ExpectedToFail;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Rare histories of the {@code tables} and {@code spans} workloads. */
 class TableSeedsTest {
@@ -88,9 +88,7 @@ class TableSeedsTest {
 
   /** See journal/bugs/undone-cell-value-stays-in-tree.md. */
   @Test
-  @ExpectedToFail(
-      value = "only the grid omits the listed copy",
-      withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "only the grid omits the listed copy", symptom = "value outside the grid")
   void outdatedCopyOfADividedCellLeavesTheTree() {
     assertNoViolation(WorkloadType.SPANS, 71035547);
   }

@@ -18,11 +18,11 @@ import keel.core.Position;
 import keel.core.SeenText;
 import keel.core.document.TextProvenance;
 import keel.core.view.CachingView;
+import keel.testing.ExpectedToFail;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A request that names the state that its author saw merges as a concurrent edit does. */
 class BaseStateTest {
@@ -400,7 +400,7 @@ class BaseStateTest {
 
   /** See journal/bugs/delayed-request-reorders-steps.md. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
+  @ExpectedToFail(symptom = "but was: .*edited_while_deleted:a")
   void deletionCoversOwnEditWithoutUndoHistory() {
     Peer peer = Scenario.createPeers(TREE, 1).getFirst();
     List<Id> version = List.of(peer.log.getLast().getId());

@@ -6,8 +6,8 @@ import java.util.List;
 import keel.core.Conflict;
 import keel.core.Id;
 import keel.core.Operation;
+import keel.testing.ExpectedToFail;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Choices and dismissals against other choices, undos and reverts. */
 class ConflictChoiceTest {
@@ -161,7 +161,7 @@ class ConflictChoiceTest {
 
   /** See journal/bugs/revert-changes-exponent.md. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
+  @ExpectedToFail(symptom = "but was: .Use 60 Nm here")
   void revertOfAStaleSpliceShowsTheSideThatItHid() {
     String revision = first.getRevision("u");
     first.replaceText("u", "40", "55");

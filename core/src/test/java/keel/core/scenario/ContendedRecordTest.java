@@ -28,10 +28,10 @@ import keel.core.state.Entry;
 import keel.core.state.Node;
 import keel.core.state.SiteTable;
 import keel.core.state.SymbolTable;
+import keel.testing.ExpectedToFail;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The record of a paragraph in which many authors have stored nearly the same merge. */
 class ContendedRecordTest {
@@ -43,7 +43,7 @@ class ContendedRecordTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
+  @ExpectedToFail(symptom = "\\d{6} to be less than: \\d{6}")
   void editsAreLinearInTheirAuthors() {
     assertThat(measureEdits(editTwice(Shape.TOKENS, 48)))
         .isLessThan(8 * measureEdits(editTwice(Shape.TOKENS, 12)));

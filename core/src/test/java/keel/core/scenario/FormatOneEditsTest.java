@@ -23,10 +23,10 @@ import keel.core.document.Document;
 import keel.core.document.DocumentSnapshot;
 import keel.core.history.ChangeHistory;
 import keel.core.text.Words;
+import keel.testing.ExpectedToFail;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Merges and reverts edits that release 0.1.0 made; see testkit/fixtures/WriteEdits.java. */
 class FormatOneEditsTest {
@@ -235,7 +235,7 @@ class FormatOneEditsTest {
   @Test
   @ExpectedToFail(
       value = "the version of format 1 has a word whose conflict was already stored",
-      withExceptions = AssertionError.class)
+      symptom = "extra elements: ..J.]")
   void lateDeletionBesideAStoredConflictOfFormatOneShowsNoFragment() {
     Peer peer = createPeer(1);
     readBranches("changed letter").forEach(branch -> peer.receiveEdits(branch.edits));

@@ -25,8 +25,8 @@ import keel.core.Operation;
 import keel.core.Position;
 import keel.core.table.Grid;
 import keel.core.table.command.TableSlicer;
+import keel.testing.ExpectedToFail;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The table commands of earlier formats, which change only {@code morerows} and {@code
@@ -208,7 +208,7 @@ class FormatTwoSpanTest {
   @Test
   @ExpectedToFail(
       value = "the visible nodes equal those after two deletions of that row",
-      withExceptions = AssertionError.class)
+      symptom = "unexpected: ..concurrent_split")
   void reducedCountIncludesAConcurrentlyDeletedRow() {
     assertMerge(setMoreRows(1), deleteRow(2), "bolt B C");
   }

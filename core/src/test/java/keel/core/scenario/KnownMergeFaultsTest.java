@@ -15,14 +15,14 @@ import keel.core.NodeState;
 import keel.core.Operation;
 import keel.core.document.DocumentSnapshot;
 import keel.core.document.NodeSearch;
+import keel.testing.ExpectedToFail;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Merges in which one device, or one merged cell, has several concurrent versions. */
 class KnownMergeFaultsTest {
   /** See journal/bugs/own-edit-covers-colleague-move.md. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
+  @ExpectedToFail(symptom = "but was: .*edited_while_deleted:c")
   void delayedDeletionCoversAnOwnKeylessEditAfterARestart() {
     Peer peer = Scenario.createPeers("R(S(a b))", 1).getFirst();
     List<Id> version = List.of(peer.log.getLast().getId());
@@ -107,7 +107,7 @@ class KnownMergeFaultsTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
+  @ExpectedToFail(symptom = "expected: 4000L but was: 3000L")
   void retypedSideNamesItsTypist() {
     List<Peer> peers = Scenario.createPeers("R(t'Tighten to 50 Nm.')", 3);
     peers.get(0).replaceText("t", "50", "55");

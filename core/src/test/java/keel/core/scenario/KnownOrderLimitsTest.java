@@ -6,15 +6,15 @@ import java.util.List;
 import java.util.Map;
 import keel.core.Id;
 import keel.core.Operation;
+import keel.testing.ExpectedToFail;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** See journal/bugs/open-tree-faults.md. */
 class KnownOrderLimitsTest {
   @Test
   @ExpectedToFail(
       value = "the delete marker names only the present descendants",
-      withExceptions = AssertionError.class)
+      symptom = "expected: .R. but was: .*a'Stop")
   void delayedDeletionCoversAStepWhoseUnseenDeletionIsUndone() {
     List<Peer> peers = Scenario.createPeers("R(S(a'Stop.' b'Drain.'))", 2);
     Peer peer = peers.getFirst();

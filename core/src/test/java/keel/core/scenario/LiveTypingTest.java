@@ -6,10 +6,10 @@ import java.util.List;
 import keel.core.Conflict;
 import keel.core.Id;
 import keel.core.Operation;
+import keel.testing.ExpectedToFail;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Keys that name a cursor, on peers that exchange their edits after each key. */
 class LiveTypingTest {
@@ -234,7 +234,7 @@ class LiveTypingTest {
 
   /** See journal/two-typists.md. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
+  @ExpectedToFail(symptom = "Open the v/al. to contain: .valve")
   void splitInsideAGrowingWordLeavesItWhole() {
     List<Peer> peers = Scenario.createPeers("R(t'Open the ')", 2);
     peers.getFirst().typeText("t", 9, "val");

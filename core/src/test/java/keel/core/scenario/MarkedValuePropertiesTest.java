@@ -10,8 +10,8 @@ import keel.core.Conflict;
 import keel.core.Id;
 import keel.core.Mark;
 import keel.core.Operation;
+import keel.testing.ExpectedToFail;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Three authors type, undo and choose in one quantity, and see each other's edits at random times.
@@ -34,7 +34,7 @@ class MarkedValuePropertiesTest {
   @Test
   @ExpectedToFail(
       value = "a first key after concurrent choices continues a hidden version, and doubles a mark",
-      withExceptions = AssertionError.class)
+      symptom = "gave .quantity:55, value:55, quantity:5,")
   void allDigitsStayInOneQuantityInRareSchedules() {
     FAILING_SEEDS.forEach(MarkedValuePropertiesTest::checkSeed);
   }

@@ -27,8 +27,8 @@ import keel.core.history.NodeVersion;
 import keel.core.history.Reversion;
 import keel.core.table.command.TablePlan;
 import keel.core.table.command.TablePlanner;
+import keel.testing.ExpectedToFail;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A merged cell keeps its rows and columns. See {@link TableTest} for the notation. */
 class MergedCellTest {
@@ -200,7 +200,7 @@ class MergedCellTest {
   @Test
   @ExpectedToFail(
       value = "only the grid omits the other deleter's copy",
-      withExceptions = AssertionError.class)
+      symptom = "_'50' _'55'.* not to contain")
   void replacedValueOfACopiedCellLeavesTheTree() {
     new Scenario(MergedCellTest::insertTable)
         .editOffline(deleteRow(1))

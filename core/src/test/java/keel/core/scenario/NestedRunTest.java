@@ -8,6 +8,7 @@ import java.util.Random;
 import keel.core.Edit;
 import keel.core.Id;
 import keel.core.Operation;
+import keel.testing.ExpectedToFail;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -61,6 +62,20 @@ class NestedRunTest {
       peers.get(1 - peers.indexOf(author)).receiveEdits(edits);
     }
     assertThat(listTexts(peers.getFirst())).isEqualTo(expected);
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/order-keys.md", symptom = "inside 1501 nested insertions")
+  void insertBetweenTheLatestTwoInsertsIsNeverRefused() {
+    Peer author = Scenario.createPeers("R(a b)", 1).getFirst();
+    int pairCount = 1600;
+
+    for (int index = 1; index <= pairCount; index++) {
+      author.insertNode("R", index, "left");
+      author.insertNode("R", index + 1, "right");
+    }
+
+    assertThat(author.document.getChildren(author.getId("R"))).hasSize(2 * pairCount + 2);
   }
 
   @ParameterizedTest

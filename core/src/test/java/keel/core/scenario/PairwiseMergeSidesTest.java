@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import keel.testing.ExpectedToFail;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three authors insert and delete whole words in one paragraph, and synchronize in pairs. */
 class PairwiseMergeSidesTest {
@@ -20,7 +20,7 @@ class PairwiseMergeSidesTest {
   @Test
   @ExpectedToFail(
       value = "a side keeps a gap after its replay",
-      withExceptions = AssertionError.class)
+      symptom = "Expecting empty but was: \\[\\d")
   void everySideIsReadWholeFromTheHistory() {
     assertThat(listIncompleteSides(1097)).isEmpty();
   }

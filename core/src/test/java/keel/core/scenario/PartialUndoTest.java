@@ -18,10 +18,10 @@ import java.util.Random;
 import keel.core.Id;
 import keel.core.Operation;
 import keel.core.Position;
+import keel.testing.ExpectedToFail;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An undo that skips a part of its edits leaves no word or value that nobody has written. */
 class PartialUndoTest {
@@ -223,7 +223,7 @@ class PartialUndoTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
+  @ExpectedToFail(symptom = "expected: .Now Open the valve slowly and")
   void revertInAJoinedTextIsTheSameOnEachPeer() {
     List<Peer> peers = Scenario.createPeers("P(a'Open the valve slowly ' b'and wait here')", 2);
     peers.getFirst().joinText("b", "a");

@@ -9,10 +9,10 @@ import java.util.function.Function;
 import keel.core.Conflict;
 import keel.core.Id;
 import keel.core.Operation;
+import keel.testing.ExpectedToFail;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Concurrent undos, redos and reverts of one edit give what those authors saw whose reversals do
@@ -109,7 +109,7 @@ class RedoAgainstRevertTest {
   @Test
   @ExpectedToFail(
       value = "a redo after a restart counts as another author's deletion",
-      withExceptions = AssertionError.class)
+      symptom = "Vent the line.* but was: .*Vent line")
   void randomReversalsOfATextKeepEachNetChangeOrAreListed() {
     randomReversalsKeepEachNetChangeOrAreListed(Command.TEXT);
   }

@@ -23,10 +23,10 @@ import keel.core.Position;
 import keel.core.table.Grid;
 import keel.core.table.command.TablePlan;
 import keel.core.table.command.TablePlanner;
+import keel.testing.ExpectedToFail;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A move of rows changes no row's values. See {@link TableTest} for the notation. */
 class RowMoveTest {
@@ -244,7 +244,7 @@ class RowMoveTest {
   @Test
   @ExpectedToFail(
       value = "the copy counts as a new value, which retains the column",
-      withExceptions = AssertionError.class)
+      symptom = "unexpected: ..concurrent_split")
   void copyRetainsNoConcurrentlyDeletedColumn() {
     TableTest.assertGrid(
         new Scenario(MergedCellTest::insertTable)

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import keel.core.Conflict;
 import keel.core.Id;
+import keel.testing.ExpectedToFail;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -117,6 +118,36 @@ class SentenceMergeTest {
     second.spliceText("t", 11, 0, "M6 ");
     assertThat(mergeText()).isEqualTo("Torque the bolts to 120 Nm.");
     assertThat(listSides()).contains("Torque the M6 bolts to 1 Nm.");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"' galv. Steel', 1", "' and so on', 300"})
+  @ExpectedToFail(
+      value = "journal/bugs/sentence-rule-misses-sentences.md",
+      symptom = "actual: .Use 18 .* 15 Nm.. to be in")
+  void changesAcrossAnUnlistedAbbreviationOrALongDistanceConflict(String words, int repeatCount) {
+    createPeers("Use 10" + words.repeat(repeatCount) + " bolts at 20 Nm.");
+    first.replaceText("t", "10", "18");
+    second.replaceText("t", "20", "15");
+    List<String> versions = List.of(first.getText("t"), second.getText("t"));
+
+    assertThat(mergeText()).isIn(versions);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "live typing is exempt from the sentence rule",
+      symptom = "actual: .Torque the 16 bolts to 120 Nm")
+  void restOfANumberConflictsWithAnotherChangedNumber() {
+    createPeers("Torque the 6 bolts to  Nm.");
+    first.typeText("t", 22, "1");
+    Peer.synchronize(peers);
+    first.typeText("t", 23, "20");
+    second.clockMillis += 1000;
+    second.typeText("t", 11, "1");
+    List<String> versions = List.of(first.getText("t"), second.getText("t"));
+
+    assertThat(mergeText()).isIn(versions);
   }
 
   @Test

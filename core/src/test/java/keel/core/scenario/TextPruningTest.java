@@ -6,8 +6,8 @@ import java.util.List;
 import keel.core.Conflict;
 import keel.core.Id;
 import keel.core.history.KnownSides;
+import keel.testing.ExpectedToFail;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A text keeps a bounded part of its past, and shows no version that needs the rest. */
 class TextPruningTest {
@@ -131,7 +131,7 @@ class TextPruningTest {
   @Test
   @ExpectedToFail(
       value = "a replay has no tree, so it cannot decide whether a join applies",
-      withExceptions = AssertionError.class)
+      symptom = "Expecting actual not to be null")
   void prunedSideInAJoinedParagraphIsReadFromTheHistory() {
     Peer pruner = mergePrunedSideInJoinedParagraph();
 
@@ -160,7 +160,7 @@ class TextPruningTest {
   @Test
   @ExpectedToFail(
       value = "both sides need characters whose tombstones are pruned",
-      withExceptions = AssertionError.class)
+      symptom = "actual: .Set it to Nm")
   void numberThatTwoPruningAuthorsChangedShowsOneOfTheirVersions() {
     List<Peer> peers = createPeers("Set it to 150 Nm. Then wait");
     peers.getLast().replaceText("p", "0", "0");

@@ -9,12 +9,12 @@ import keel.replication.ReplicationStatus.Site;
 import keel.replication.wire.MessageType;
 import keel.simulator.network.AccessLink;
 import keel.simulator.network.SimulatedLink;
+import keel.testing.ExpectedToFail;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each byte must cross the link between two sites about once, in virtual time. */
 class SitesTest {
@@ -185,7 +185,7 @@ class SitesTest {
 
   /** The failure directly follows a sign of life, and only the laptop can dial. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
+  @ExpectedToFail(symptom = "false after 10000 virtual ms")
   void idleSatelliteLinkThatFailsSilentlyIsReplacedWithinTenSeconds() {
     SimulatedSites sites = new SimulatedSites(1, 1, 1, new AccessLink(1, 700));
     SimulatedPeer office = sites.cluster.peers.getFirst();
@@ -241,7 +241,7 @@ class SitesTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
+  @ExpectedToFail(symptom = "false after 5000 virtual ms")
   void resetOfItsSubflowsHardlyDelaysAnUpload() {
     resetSubflowsOfAnUpload(5000);
   }

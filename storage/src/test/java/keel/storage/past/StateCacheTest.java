@@ -43,12 +43,12 @@ import keel.storage.TestRuntime;
 import keel.storage.composition.CompositionCodec;
 import keel.storage.disk.Disk;
 import keel.storage.file.Failures;
+import keel.testing.ExpectedToFail;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StateCacheTest {
   private record Expected(Version version, List<String> nodes, List<Conflict> conflicts) {
@@ -196,7 +196,7 @@ class StateCacheTest {
   @Test
   @ExpectedToFail(
       value = "journal/bugs/later-release-unreadable-after-lost-history.md",
-      withExceptions = StorageException.class)
+      symptom = "lacks some of the history")
   void joinerRebuildsAStateBetweenLostHistoryAndItsJoin() {
     Replica laptop = joinWithHistory();
     Fixtures.saveInserts(runtime, laptop, 2);
@@ -490,7 +490,7 @@ class StateCacheTest {
   @Test
   @ExpectedToFail(
       value = "of two devices, the one with more edits decides the date",
-      withExceptions = AssertionError.class)
+      symptom = "expected: -?\\d{12,}L but was")
   void typingOnOneSlowClockDoesNotOutvoteOneDevice() {
     Replica slow = joinWithHistory();
     long timeMillis = runtime.nowMillis + 1000;

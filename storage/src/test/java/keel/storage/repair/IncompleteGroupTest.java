@@ -23,8 +23,8 @@ import keel.storage.file.FileNames;
 import keel.storage.file.FileNames.Kind;
 import keel.storage.file.Quarantine;
 import keel.storage.file.RepairRequest;
+import keel.testing.ExpectedToFail;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A join of format 2 was interrupted, and its source was lost with an edit that no peer stores. */
 class IncompleteGroupTest {
@@ -102,7 +102,9 @@ class IncompleteGroupTest {
   }
 
   @Test
-  @ExpectedToFail("an incomplete state is never sent")
+  @ExpectedToFail(
+      value = "an incomplete state is never sent",
+      symptom = "memory area is incomplete")
   void lostTableIsFetchedFromAColleague() throws IOException {
     Replica rejoined = join(runtime, colleague, repairLostTable());
 
@@ -110,7 +112,9 @@ class IncompleteGroupTest {
   }
 
   @Test
-  @ExpectedToFail("the edits follow one that no peer stores")
+  @ExpectedToFail(
+      value = "the edits follow one that no peer stores",
+      symptom = "Expecting actual not to be null")
   void completePeerIsOfferedTheEditsOfAnIncompletePeer() {
     EditRange missing =
         new EditRange(complete.getSendableVersion(), incomplete.getSendableVersion());

@@ -14,8 +14,8 @@ import keel.storage.Fixtures;
 import keel.storage.Replica;
 import keel.storage.TestRuntime;
 import keel.storage.file.DiskFiles;
+import keel.testing.ExpectedToFail;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One record is damaged in the log and its mirror, and the same site has saved a later edit. */
 class LostRecordTest {
@@ -55,7 +55,7 @@ class LostRecordTest {
   @Test
   @ExpectedToFail(
       value = "journal/bugs/salvage-stops-at-gap-of-own-site.md",
-      withExceptions = AssertionError.class)
+      symptom = "expected: .Later. but was: .C1")
   void laterEditIsMergedOnRequest() {
     Replica merged = Fixtures.open(runtime, damaged);
     merged.runMaintenance();

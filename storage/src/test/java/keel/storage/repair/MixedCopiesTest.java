@@ -33,10 +33,10 @@ import keel.storage.composition.CompositionCodec;
 import keel.storage.directory.DataDirectory;
 import keel.storage.file.DiskFiles;
 import keel.storage.log.LogMirror;
+import keel.testing.ExpectedToFail;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Cases of a copy over a directory that the simulator reaches only in rare seeds. */
 class MixedCopiesTest {
@@ -193,7 +193,7 @@ class MixedCopiesTest {
   @Test
   @ExpectedToFail(
       value = "journal/bugs/interrupted-merge-of-copies.md",
-      withExceptions = AssertionError.class)
+      symptom = "but was: .*label=C0,.*label=second")
   void archiveFileOfAnEarlierFormatWaitsForAnEditOfAnotherNode() throws IOException {
     assertFileWithoutPredecessorsWaits(1);
   }

@@ -27,10 +27,10 @@ import keel.storage.Replica;
 import keel.storage.TestRuntime;
 import keel.storage.checkpoint.TableMirrors;
 import keel.storage.directory.DataDirectory;
+import keel.testing.ExpectedToFail;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A laptop has joined and edited, and lacks the history from which it could rebuild a table. */
 class TableSpareTest {
@@ -58,12 +58,14 @@ class TableSpareTest {
   @Test
   @ExpectedToFail(
       value = "journal/bugs/destroyed-table-hides-joiners-edits.md",
-      withExceptions = AssertionError.class)
+      symptom = "the version has the received edit")
   void editThatIsConcurrentWithADestroyedTableIsShownAfterTheSecondJoin() throws IOException {
     Replica author = join(runtime, origin, new MemoryDisk());
     Id edit = runtime.await(Fixtures.submitInsert(author, "received", null)).edit();
 
-    assertThat(rejoinAfterTableLoss(author).getDocument().getVersion().contains(edit)).isTrue();
+    assertThat(rejoinAfterTableLoss(author).getDocument().getVersion().contains(edit))
+        .as("the version has the received edit")
+        .isTrue();
   }
 
   /** The source is lost, and {@link #origin} lacks the edits that it had made or received. */

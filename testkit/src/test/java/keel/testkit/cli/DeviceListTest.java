@@ -7,13 +7,13 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Map;
+import keel.testing.ExpectedToFail;
 import keel.testkit.process.Directories;
 import keel.testkit.process.PeerClient;
 import keel.testkit.process.PeerProcess;
 import keel.testkit.process.Polling;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DeviceListTest {
   @TempDir Path directory;
@@ -21,7 +21,7 @@ class DeviceListTest {
   @Test
   @ExpectedToFail(
       value = "journal/bugs/holders-of-plain-copies.md",
-      withExceptions = AssertionError.class)
+      symptom = "any elements of: .*holds.:true")
   void holdersDoesNotConfirmACopyThatHasNeverRun() throws Exception {
     assertOtherCopyIsUnconfirmed(/* startsCopy= */ false);
   }
