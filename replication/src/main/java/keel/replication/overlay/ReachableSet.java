@@ -131,6 +131,10 @@ public final class ReachableSet {
     return Long.MAX_VALUE;
   }
 
+  private long getHandoverMillis() {
+    return HANDOVER_MILLIS + context.stalls.getAllowanceMillis() / 2;
+  }
+
   private void updateSubtreeKeys() {
     long now = context.getMillis();
     int zoneId = tree.getPlacement().zoneId();
@@ -144,7 +148,7 @@ public final class ReachableSet {
             reports.childKeys = reports.receivedKeys;
             reports.childMillis = now;
           }
-          if (now - reports.childMillis <= HANDOVER_MILLIS) {
+          if (now - reports.childMillis <= getHandoverMillis()) {
             parts.add(reports.childKeys);
           }
         });
@@ -152,7 +156,8 @@ public final class ReachableSet {
         .entrySet()
         .removeIf(
             entry ->
-                entry.getKey().isClosed() && now - entry.getValue().childMillis > HANDOVER_MILLIS);
+                entry.getKey().isClosed()
+                    && now - entry.getValue().childMillis > getHandoverMillis());
     if (!parts.equals(subtreeParts)) { // No array is modified, so identity suffices.
       subtreeParts = parts;
       subtreeKeys = parts.stream().flatMapToInt(IntStream::of).sorted().distinct().toArray();
@@ -167,7 +172,7 @@ public final class ReachableSet {
         parentMillis = context.getMillis();
       }
     }
-    if (context.getMillis() - parentMillis > 2 * HANDOVER_MILLIS) {
+    if (context.getMillis() - parentMillis > HANDOVER_MILLIS + getHandoverMillis()) {
       treeKeys = subtreeKeys;
     }
   }

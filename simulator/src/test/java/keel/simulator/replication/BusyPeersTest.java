@@ -20,14 +20,14 @@ class BusyPeersTest {
   void stallsCauseNoNewParentsLinksOrDownloads(long seed, int maxStallMillis) {
     SimulatedSites sites = new SimulatedSites(seed, 15, 45, new AccessLink(50, 80));
     List<SimulatedPeer> peers = sites.cluster.peers;
-    runLoadWithStalls(sites, 5, maxStallMillis);
+    runLoadWithStalls(sites, 200, 5, maxStallMillis);
     for (SimulatedPeer peer : peers) {
       peer.adoptionCount = 0;
       peer.connectCount = 0;
       peer.stateRequestCount = 0;
     }
 
-    runLoadWithStalls(sites, 10, maxStallMillis);
+    runLoadWithStalls(sites, 200, 10, maxStallMillis);
 
     // Each peer adds a random link once a minute, which may offer a shorter path.
     assertThat(peers.stream().mapToInt(peer -> peer.adoptionCount).sum())
@@ -43,17 +43,37 @@ class BusyPeersTest {
   @ValueSource(longs = {1, 2, 3})
   void busyPeersStillReplaceALostGatewayAndItsParent(long seed) {
     SimulatedSites sites = new SimulatedSites(seed, 15, 15, new AccessLink(50, 80));
-    runLoadWithStalls(sites, 5, 1500);
+    runLoadWithStalls(sites, 200, 5, 1500);
     SimulatedPeer gateway = sites.listGateways().getFirst();
     SimulatedPeer parent = sites.findParent(gateway);
     sites.cluster.killPeer(gateway);
     sites.cluster.killPeer(parent);
     List<Id> edits = sites.cluster.peers.stream().map(peer -> peer.makeEdit(30).getId()).toList();
 
-    runLoadWithStalls(sites, 5, 1500);
+    runLoadWithStalls(sites, 200, 5, 1500);
 
     assertThat(sites.cluster.peers)
         .allMatch(peer -> edits.stream().allMatch(peer.replica.version::contains));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void routesToALostRootDieOutAmongBusyPeers(long seed) {
+    SimulatedSites sites = new SimulatedSites(seed, 200, 0, new AccessLink(50, 80));
+    List<SimulatedPeer> peers = sites.cluster.peers;
+    SimulatedPeer root =
+        peers.stream()
+            .filter(peer -> peers.stream().noneMatch(other -> other.isParentOf(peer)))
+            .findFirst()
+            .orElseThrow();
+    runLoadWithStalls(sites, 0, 3, 1500);
+    sites.cluster.killPeer(root);
+    runLoadWithStalls(sites, 0, 7, 1500);
+    peers.forEach(peer -> peer.adoptionCount = 0);
+
+    runLoadWithStalls(sites, 0, 6, 1500);
+
+    assertThat(peers.stream().mapToInt(peer -> peer.adoptionCount).sum()).isLessThan(peers.size());
   }
 
   @ParameterizedTest
@@ -99,7 +119,8 @@ class BusyPeersTest {
   }
 
   /** Each peer stalls once in two seconds, at a time of its own. */
-  private static void runLoadWithStalls(SimulatedSites sites, int periodCount, int maxStallMillis) {
+  private static void runLoadWithStalls(
+      SimulatedSites sites, int editsPerSecond, int periodCount, int maxStallMillis) {
     List<SimulatedPeer> peers = sites.cluster.peers;
     int[] offsets = peers.stream().mapToInt(_ -> sites.network.random.nextInt(200)).toArray();
     for (int tick = 0; tick < 200 * periodCount; tick++) {
@@ -108,7 +129,7 @@ class BusyPeersTest {
           peers.get(index).consumeCpuTime(sites.network.random.nextInt(1000 * maxStallMillis));
         }
       }
-      sites.runLoad(peers, 200, 10, () -> false);
+      sites.runLoad(peers, editsPerSecond, 10, () -> false);
     }
   }
 }

@@ -141,6 +141,11 @@ final class SimulatedPeer extends SimulatedProcess implements AddressStore, Repl
     super.receiveFrame(link, frame);
   }
 
+  boolean isParentOf(SimulatedPeer other) {
+    return listOpenLinks().stream()
+        .anyMatch(link -> childLinks.contains(link) && other.equals(link.getRemoteEnd().owner));
+  }
+
   private void recordRole(Link link, ByteReader heartbeat) {
     new RoundTripMeter().readTimestamps(heartbeat, 0, 0);
     var _ = heartbeat.readByte();
