@@ -5,4 +5,4 @@
 - **Cause:** Table commands named counts, and no version.
 - **Fix:** A merge names its last slot, and is refused with a notice if the counts no longer reach that. A deletion has `base.version`, so the value is a conflict.
 - **Test:** `web/tests/page/seen-state.spec.ts`, `PageApiTest.delayedColumnDeletionListsOnlyTheUnseenValue`.
-- **Limit:** The editor has no version for a column of a table that is only partly loaded.
+- **Partly loaded tables:** See [the later fix](column-deletion-in-long-table-has-no-base.md).

@@ -6,11 +6,11 @@ import { findExecutable } from "../tests/support/executable";
 /** The tests of those files that need what the driver or a headless Firefox lacks. */
 const UNSUPPORTED_TITLES = [
   // Two windows with the focus at once.
-  /two people who type|the keyboard inserts, renames/,
-  // Clipboard events from a script, or custom types on the clipboard.
-  /pastes a word processor|cut and paste keeps|an unsaved row keeps|plain text has an empty|pasted/,
-  // Input methods, request bodies, drags and downloads.
-  /text from an|types, splits, joins|drag and drop|issued offline|shows and exports/,
+  /two people who type/,
+  // The headless clipboard drops custom types, and its `write` turns an iframe into text.
+  /cut and paste keeps|pastes a word processor/,
+  // The driver has no input methods or download events, and its drags end without a drop.
+  /text from an|drag and drop|issued offline|shows and exports/,
 ];
 
 export default defineConfig({

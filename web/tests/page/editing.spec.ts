@@ -14,9 +14,8 @@ test("types, splits, joins and formats, and keeps unknown markup", async ({
   const node = await first.findNodeId("Drain the pump");
   const page = await openEditor(first, "Ann", node);
   await placeCaret(page, node, 9);
-  const split = page.waitForRequest((request) => !!request.postData()?.includes('"splitText"'));
   await page.keyboard.type(" tank\n<b>");
-  await split;
+  await expect.poll(async () => (await first.api.getNode(node)).text).toBe("Drain the tank");
   await expectTexts(page, ["Drain the tank", "<b> pump"]);
   await page.keyboard.press("Control+b");
   await page.keyboard.type("big");

@@ -422,3 +422,26 @@ test("a queued row deletion conflicts with a colleague's value", async ({ openSe
     items: [{ kind: "edited_while_deleted", node }],
   });
 });
+
+test("a queued column deletion in a partly loaded table lists only a colleague's unseen values", async ({
+  openSection,
+}) => {
+  const rows = Array.from({ length: 400 }, (_, index) => [`M${index}`, `${index} Nm`]);
+  const section = await openSection(createTable(...rows));
+  const { page, peer } = section;
+  const getId = await indexNodes(peer);
+  const createSplice = (text: string) =>
+    ({ op: "text", node: getId(text), offset: 0, delete: 1, insert: "8" }) as const;
+  // An edit of an unloaded row, by a site that has no edit in the loaded rows.
+  await peer.kill();
+  await peer.start();
+  await peer.submitEdit("Cy", createSplice("398 Nm"));
+  await page.reload();
+  await expect(page.locator(".ProseMirror")).toContainText("0 Nm");
+  await section.selectText("|0 Nm");
+  await raceQueue(section, () => clickAction(page, "Delete column"), createSplice("399 Nm"));
+  expect((await peer.api.getNode(getId("398 Nm"))).state).toBe("deleted");
+  expect(await peer.api.requestJson("GET", "/conflicts")).toMatchObject({
+    items: [{ kind: "edited_while_deleted", node: getId("399 Nm") }],
+  });
+});

@@ -28,10 +28,14 @@ export function createManual(...content: NewNode[]): NewNode {
 
 export const getText = (page: Page, node: NodeId) => page.locator(`[data-text="${node}"]`);
 
+/** Firefox moves the caret and the focus only in its active window. */
+export async function activateWindow(page: Page): Promise<void> {
+  if (page.context().browser()?.browserType().name() === "firefox") await page.bringToFront();
+}
+
 /** Clicks into the text of `node` and moves the caret to `offset`, or else to the end. */
 export async function placeCaret(page: Page, node: NodeId, offset?: number): Promise<void> {
-  // Firefox moves the caret only in its active window.
-  if (page.context().browser()?.browserType().name() === "firefox") await page.bringToFront();
+  await activateWindow(page);
   await getText(page, node).click();
   await page.keyboard.press(offset === undefined ? "End" : "Home");
   await pressKey(page, "ArrowRight", offset ?? 0);
@@ -122,9 +126,9 @@ export function sendClipboardEvent(page: Page, type: string, data: Record<string
     (editor, { type, data }) => {
       const clipboardData = new DataTransfer();
       for (const [name, value] of Object.entries(data)) clipboardData.setData(name, value);
-      editor.dispatchEvent(
-        new ClipboardEvent(type, { clipboardData, bubbles: true, cancelable: true }),
-      );
+      const event = new ClipboardEvent(type, { bubbles: true, cancelable: true });
+      // Firefox ignores the constructor's `clipboardData`.
+      editor.dispatchEvent(Object.defineProperty(event, "clipboardData", { value: clipboardData }));
       return Object.fromEntries(
         clipboardData.types.map((name) => [name, clipboardData.getData(name)]),
       );

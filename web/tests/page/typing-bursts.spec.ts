@@ -225,6 +225,7 @@ test("a catch-up does not hide the word that is being typed", async ({ openRemot
   await catchUpInsideWord(ann, bo);
 
   const [text] = await readTexts(ann.page);
+  expect(text, "the known symptom").toContain("346");
   test.fail();
   expect(text).toBe("Use 1 Nm");
 });
@@ -420,6 +421,7 @@ test("a user who only deletes gets a colleague's edit between two words", async 
   }
 
   const [text] = await readTexts(ann.page);
+  expect(text, "the known symptom").toBe("Stop. Go o");
   test.fail();
   expect(text).toBe("Wait. Stop. Go o");
 });

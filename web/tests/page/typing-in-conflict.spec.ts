@@ -20,8 +20,8 @@ interface Scenario {
   expected: MergeResult;
   /** The result if B has the lower device id, where that differs. */
   swappedExpected?: MergeResult;
-  /** The sides are expected to be wrong. */
-  hasKnownFault?: boolean;
+  /** A side that a known fault lists, so that the sides are expected to be wrong. */
+  wrongSide?: string;
 }
 
 interface MergeResult {
@@ -307,8 +307,7 @@ const SCENARIOS: Record<string, Scenario> = {
     ],
     words: "Use 1250 bolts Open the A B and wait 48",
     expected: { paragraphs: ["Use 1250 bolts ", "Open the B and wait 48"], sides: ["B", "A"] },
-    // A second conflict has the side "Use Open the A and wait".
-    hasKnownFault: true,
+    wrongSide: "Use Open the A and wait",
   },
   "both correct typing errors at the end of one text": {
     texts: ["Go."],
@@ -359,7 +358,7 @@ async function runStep(
 const splitWords = (text: string) => text.split(/\s+/).filter(Boolean);
 
 for (const [name, scenario] of Object.entries(SCENARIOS)) {
-  const { texts, steps, words, oldWords = "", hasKnownFault = false } = scenario;
+  const { texts, steps, words, oldWords = "", wrongSide } = scenario;
   for (const isSwapped of [false, true]) {
     test(`words stay whole if ${name}${isSwapped ? ", with swapped device ids" : ""}`, async ({
       openRemoteTypists,
@@ -380,7 +379,8 @@ for (const [name, scenario] of Object.entries(SCENARIOS)) {
       expect(shown).toEqual([...new Set(shown)]);
       const expected = (isSwapped && scenario.swappedExpected) || scenario.expected;
       expect(text.split("\n")).toEqual(expected.paragraphs);
-      test.fail(hasKnownFault);
+      if (wrongSide) expect(sides, "the known symptom").toContain(wrongSide);
+      test.fail(wrongSide !== undefined);
       expect(sides).toEqual(expected.sides);
     });
   }

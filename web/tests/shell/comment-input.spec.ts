@@ -75,6 +75,7 @@ test("a comment follows its text through a cut and a paste", async ({ openSectio
   await waitUntilSaved(page);
   expect((await peer.api.getNode(target)).text).toBe("Then: Drain the tank.");
   const threads = await peer.api.requestJson("GET", "/comments");
+  expect(threads, "the known symptom").toMatchObject({ items: [{ location: { id: source } }] });
   test.fail();
   expect(threads).toMatchObject({ items: [{ location: { id: target } }] });
 });

@@ -1,4 +1,5 @@
 import type { Page } from "@playwright/test";
+import { activateWindow } from "../page/support";
 import { expect, test } from "../support/fixtures";
 import {
   createSection,
@@ -24,6 +25,7 @@ test("the keyboard inserts, renames, moves, indents, splits, deletes and undoes"
   const [first, second] = await startPeers(SMALL_MANUAL);
   const [page, observer] = await Promise.all([openEditor(first, "Ada"), openEditor(second, "Ben")]);
   await expectRows(page, ["Manual", "1 Hull", "2 Engine", "3 Deck"]);
+  await activateWindow(page);
   await pressKeys(page, "Control+k", "F6", "ArrowDown", "Control+Enter");
   await enterTitle(page, "Rudder");
   await expectRows(observer, ["Manual", "1 Hull", "2 Rudder", "3 Engine", "4 Deck"]);

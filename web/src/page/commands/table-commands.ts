@@ -18,6 +18,7 @@ import {
   listRows,
 } from "../model/page-model";
 import type { Cell, PageModel, PageNode } from "../model/page-model";
+import { isLoaded } from "../sync/base-version";
 import { getRole } from "../model/vocabulary";
 import type { LocalNode, TableCommand } from "../sync/intents";
 import type { Command, Draft } from "./draft";
@@ -208,7 +209,13 @@ function addTableCommand(draft: Draft, table: PageNode, command: TableCommand): 
     const row = listRows(draft.model, group)[0]?.id;
     return row ? { table: group.id, row, column: group.columns![columnIndex]!.id } : [];
   });
-  draft.addChange({ kind: "table", table: table.id, command: { ...command, otherTables } });
+  const baseVersion = draft.confirmedDeletion?.baseVersion;
+  draft.addChange({
+    kind: "table",
+    table: table.id,
+    command: { ...command, otherTables },
+    baseVersion,
+  });
 }
 
 /** A `tgroup` without headings continues the previous one, if that has as many columns. */
@@ -248,6 +255,13 @@ function deleteLines(draft: Draft, name: "deleteRow" | "deleteColumn", entry: No
   if (others.length === 0) draft.refusal = "That would leave no cell. Use Delete table.";
   if (draft.refusal || !draft.requireChosenSelection()) return;
   if (name === "deleteRow" && !requireLoadedSelection(draft)) return;
+  const tables = [grid.table, ...listAlignedGroups(draft.model, grid.table)];
+  const isPartlyLoaded = tables.some(({ id }) => !isLoaded(draft.model, id));
+  if (name === "deleteColumn" && isPartlyLoaded && !draft.confirmedDeletion) {
+    // Only a confirmed size has a base version that covers the unloaded rows. This one needs no dialog.
+    draft.unconfirmedDeletion = { nodeCount: 0, wordCount: 0, unloadedRoots: [] };
+    return;
+  }
   // The caret leaves first, or the page would report that its cell was deleted.
   const aligned = others.filter((other) => other[crossAxis] === cell[crossAxis]);
   draft.setCaret(

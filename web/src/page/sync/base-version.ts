@@ -84,7 +84,7 @@ export function findDeletionVersion(
   return versions.length === 0 || versions.includes("") ? undefined : mergeVersions(versions);
 }
 
-function isLoaded(model: PageModel, id: NodeId): boolean {
+export function isLoaded(model: PageModel, id: NodeId): boolean {
   const node = model.nodes.get(id);
   if (!node || node.window || node.isCollapsed || node.section) return false;
   return node.children.every((child) => isLoaded(model, child));
