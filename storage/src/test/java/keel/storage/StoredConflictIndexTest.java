@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import keel.core.ByteReader;
 import keel.core.ByteWriter;
 import keel.core.Conflict;
@@ -118,6 +119,48 @@ class StoredConflictIndexTest {
     }
     assertThat(conflictCount).isGreaterThan(600);
     assertThat(overlapCount).isGreaterThan(300);
+  }
+
+  /** An edit that a catch-up overlaps can have other effects on the merged state. */
+  @Test
+  void equalsFullSearchAfterDeletionsAndMovesDuringACatchUp() {
+    int conflictCount = 0;
+    for (int seed = 0; seed < 150; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      MemoryDisk disk = new MemoryDisk();
+      Fixtures.create(runtime, disk, createManual(3, 2));
+      Replica replica = open(disk);
+      Id root = replica.getDocument().getRootId();
+      List<Id> chapters = List.copyOf(replica.getDocument().getChildren(root));
+      save(runtime, replica, new Operation.Move(chapters.get(1), chapters.get(0), Position.LAST));
+      Replica remote = join(runtime, replica, new MemoryDisk());
+      for (Id paragraph : List.copyOf(replica.getDocument().getChildren(chapters.get(1)))) {
+        Operation move = new Operation.Move(paragraph, chapters.get(1), Position.LAST);
+        save(runtime, remote, random.nextBoolean() ? move : new Operation.Relabel(paragraph, "A"));
+        save(runtime, replica, new Operation.Delete(paragraph));
+      }
+      sendEdits(runtime, remote, replica);
+      Supplier<Operation> operations =
+          () -> {
+            Id chapter = chapters.get(random.nextInt(2));
+            return random.nextBoolean()
+                ? new Operation.Delete(chapter)
+                : new Operation.Move(chapter, chapters.get(2), Position.LAST);
+          };
+      save(runtime, remote, operations.get());
+      assertEqualsFullSearch(replica.getDocument());
+
+      for (CompletableFuture<Void> merge = startCatchUp(remote, replica); !merge.isDone(); ) {
+        runtime.runTask();
+        if (random.nextInt(3) == 0) {
+          var _ = replica.submitEdit("", List.of(operations.get()), null);
+          assertEqualsFullSearch(replica.getDocument());
+        }
+      }
+      runtime.runAllTasks();
+      conflictCount += assertEqualsFullSearch(replica.getDocument()).size();
+    }
+    assertThat(conflictCount).isGreaterThan(150);
   }
 
   /** A snapshot as a check retains it, with the result of a full search of its state. */
