@@ -59,6 +59,29 @@ A peer's own timers tell a lack of CPU time from a fault of the network. A delay
 
 The cost: while peers stall, a real failure is noticed up to 3 s later.
 
+## Bundles alone did not suffice
+
+A fault run on 1,000 real peers at 500 and 1,500 contended edits a second, with bundles and kept routes but no allowance, had not converged 190 s after the load.
+Directories had 600 files instead of 6,000, and the median composition 725 edits. But each peer changed its parent 1.7 times a second, several roots coexisted for 20 s,
+and peers merged many edits twice, since each source cuts them differently. Five changes followed:
+
+- While a backlog waits for its merge, a peer asks only the tree, and a change of parent cancels no download.
+- A peer that hears of a root for the first time takes over its neighbour's age of that claim, and remembers it for a minute. The guess was that routes to a lost root wandered.
+  The simulator did not confirm it: 200 busy peers settled after the loss of their root with the allowance alone.
+- It showed another storm. A busy peer's subtree dropped out of the reachable set for a moment, dozens of peers dialed one "missing" member, and that hub drew and lost children.
+  A former child now counts for half an allowance longer.
+- A peer takes a cheaper parent no sooner than two allowances after its last change.
+- No subflows are dialed at an allowance of 1 s, since such peers measure near links as long.
+
+200 peers in two sites, each stalling once in 3 s for up to 2 s, in the 30 virtual seconds after the loss of a gateway and its parent. Six seeds; the changes were not measured one by one.
+
+| | Changes of parent | Seconds until an edit has crossed |
+| --- | --- | --- |
+| Before | 215 to 1,646 | 7.7 to 9.6 |
+| After, if a former child counts no longer | 244 to 673 | 4.3 to 12.8 |
+| **Half an allowance longer** | 215 to 447 | 7.6 to 9.2 |
+| A whole one | 181 to 473 | 8.3 to 12.7 |
+
 ## Costs for each gap
 
 A source compares each gap of a request for history with each of its own, on its event loop. A request now names at most 64 consecutive gaps, from a random start.

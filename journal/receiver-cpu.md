@@ -146,4 +146,5 @@ So a warm receiver pays about 7% for the [cheaper first heal](jvm-profiles.md), 
 | `a9d68c18` | 19.0 | 11.9 | 6.3; 2.0 |
 | `7f0ce7ec` | 14.5 | 12.2 | 7.6; 1.3 |
 
-The rise did not repeat with so few peers, and its cause is not known.
+The rise did not repeat with so few peers. One profile of each shows a part that has grown: composing the archived logs had 105 samples at `a9d68c18` and 189 at `7f0ce7ec`,
+while the event loops had 553 and 564. That is the [codec](static-composition-codec.md), which saves a quarter of a heal's bytes, and the tiers of kept compositions. It was left as it is.

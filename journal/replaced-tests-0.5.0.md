@@ -29,3 +29,5 @@ between concurrent typists. The table says which assertions are restored.
 | `MixedCopiesTest`, `RepetitionChecker` † | As strict | |
 | `WordImportTest` † | As strict | |
 | `HullApiTest` † | Stricter | It now expects a removed hull's section to stay omitted. |
+| `SymbolCoderTest`, in place of `RangeCoderTest` | Stricter | It keeps the 300 seeds, the extremes, both bounds on a constant field and the truncated input. It adds contexts, several segments, and too few or too many values. |
+| `SimulationTest`'s further seeds | As strict in its checks; **slightly weaker** in coverage | The first 600 seeds always run, and every seed that runs must pass. A branch may now be four times as rare before the test fails. |
