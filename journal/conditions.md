@@ -52,6 +52,28 @@ The workload `typed_conditions` is new. In both workloads a word now counts as s
 
 A move out of a concurrently marked section wins, with no conflict: its words have the hulls for which they were written. Finding it would need a read of each node's former ancestors.
 
+## Cost
+
+`ConditionBenchmark`: 400,000 nodes in 20 chapters, and 20,000 offline edits, nearly each in another paragraph. CPU time before and after, as the median of three alternating runs on a shared machine.
+
+| Chapters marked | Save | Bytes per edit | Merge | First listing | Listing after the heal | After a section's move | Conflicts |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| None | 143, 139 µs | 73, 73 | 319, 304 ms | 277, 245 ms | 311, 270 ms | 2, 2 ms | 0, 0 |
+| All, earlier | 146, 147 µs | 91, 103 | 396, 390 ms | 314, 942 ms | 405, 1,018 ms | 21, 3 ms | 0, 0 |
+| One, concurrently | 139, 168 µs | 73, 73 | 302, 319 ms | 249, 263 ms | 380, 458 ms | 55, 5 ms | 104, 916 |
+| All, earlier and concurrently | 163, 147 µs | 91, 103 | 371, 377 ms | 289, 1,034 ms | 808, 1,714 ms | 34, 6 ms | 1,958, 17,646 |
+
+Marking a chapter takes about 28 ms, as before. The first listing walks each marked subtree once. The further conflicts are the paragraphs with typed words, which were silent.
+
+In 10,000 histories of `typed_conditions`, 374 of 4,546 conflicts of conditions were not needed by the checker's rules, and 520 of 1,812 in `conditions`.
+In a sample, most were a join against a mark of the joined paragraph, whose mark is lost, and a deletion with its undo, or a move out and back, against a mark.
+The state does not say whether the marker had seen that content.
+
+## Left
+
+- A key that names only a `revision`, as the editor's do, counts as typed under the marks that its peer has when it is saved.
+- A mark's record stays behind when its content is split off concurrently. If that mark had been restored while another author removed it, the content has the hulls for which it was written, with no conflict (1 of 40,000 histories of `conditions`).
+
 ## A step that leaves a reused range
 
 See [that bug](bugs/step-leaves-parent-of-reused-range.md).

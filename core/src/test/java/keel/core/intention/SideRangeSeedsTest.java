@@ -61,7 +61,7 @@ class SideRangeSeedsTest {
   @Test
   void splitOrItsUndoClosesNoConflictOfConditions() {
     assertHistoriesPass(WorkloadType.CONDITIONS, ClockMode.LIVE, 300336, 306450, 308420);
-    assertHistoriesPass(WorkloadType.TYPED_CONDITIONS, ClockMode.LIVE, 630, 305511, 305872);
+    assertHistoriesPass(WorkloadType.TYPED_CONDITIONS, ClockMode.LIVE, 630, 305511, 305872, 604633);
   }
 
   @Test
@@ -78,6 +78,12 @@ class SideRangeSeedsTest {
   @ExpectedToFail(value = "the part lacks the record", symptom = "lost condition")
   void restoredMarkOfContentThatIsSplitOffDuringItsRemovalIsListed() {
     assertHistoriesPass(WorkloadType.CONDITIONS, ClockMode.OFFLINE, 509593);
+  }
+
+  @Test
+  @ExpectedToFail(value = "a restored mark keeps the split", symptom = "visible undo of RELABEL")
+  void undoneRemovalOfAMarkLeavesAConcurrentUndoOfTheFirstOfTwoSplits() {
+    assertHistoriesPass(WorkloadType.CONDITIONS, ClockMode.LIVE, 608822);
   }
 
   @Test

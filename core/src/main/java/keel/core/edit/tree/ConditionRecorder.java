@@ -176,12 +176,12 @@ public record ConditionRecorder(EditContext edit, TreeResolver tree, @Nullable B
       return;
     }
     boolean isMerged = host.id != node.id;
+    Node formerHost = isMerged ? before.findVisibleNode(host.id) : null;
     boolean hasSameWitnesses =
-        formerPath != null
-            && hasSameConditions
+        hasSameConditions
             && !isSplit
-            && new LongOpenHashSet(listChangeIds(formerPath))
-                .equals(new LongOpenHashSet(listChangeIds(path)));
+            && hasSameChanges(formerPath, path)
+            && (formerHost == null || hasSameChanges(findPath(before, formerHost), path));
     if (hasSameWitnesses && node.isUndonePart() && !hasRecords(source, Kind.UNREVIEWED)) {
       return;
     }
@@ -195,10 +195,15 @@ public record ConditionRecorder(EditContext edit, TreeResolver tree, @Nullable B
     if (isSplit || isMerged) {
       addConflicts(before, source, holder, unreviewedIds);
     }
-    Node formerHost = isMerged ? before.findVisibleNode(host.id) : null;
     if (formerHost != null) {
       addConflicts(before, formerHost, holder, unreviewedIds);
     }
+  }
+
+  private static boolean hasSameChanges(@Nullable ConditionPath former, ConditionPath present) {
+    return former != null
+        && new LongOpenHashSet(listChangeIds(former))
+            .equals(new LongOpenHashSet(listChangeIds(present)));
   }
 
   /** Adds the descendants of {@code root} that have a conflict, and {@code heir} for its own. */
