@@ -230,3 +230,24 @@ for (const isFormatSaved of [false, true]) {
     );
   });
 }
+
+test("a click runs the keys that wait for an undo on the text with that undo", async ({
+  openSection,
+}) => {
+  const section = await openSection(createParagraph("Set 12"), createParagraph("Seal"));
+  const { page } = section;
+  await section.selectText("Set 12|");
+  await page.keyboard.type("80");
+  await waitUntilSaved(page);
+  let releaseRequests = () => {};
+  const requestsReleased = new Promise<void>((resolve) => (releaseRequests = resolve));
+  await page.route(EDITS_URL, (route) => requestsReleased.then(() => route.continue()));
+
+  await page.keyboard.press("Control+z");
+  await page.keyboard.type("50");
+  await page.locator(".ProseMirror").getByText("Seal").click();
+
+  await expect.poll(() => readTexts(page)).toEqual(["Set 1250", "Seal"]);
+  releaseRequests();
+  await section.expectExport("para:Set 1250", "para:Seal");
+});
