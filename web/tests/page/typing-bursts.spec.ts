@@ -399,6 +399,7 @@ test("a phrase continues in its own side after the merge between two words", asy
 
   await expect(ann.page.locator(".page-conflict-badge")).toBeVisible();
   const sides = await ann.listSides();
+  expect(sides.toSorted(), "the known symptom").toEqual(["Set 120 or 975 Nm.", "Set 80  Nm."]);
   test.fail();
   expect(sides.toSorted()).toEqual(["Set 120 Nm.", "Set 80 or 975 Nm."]);
 });
