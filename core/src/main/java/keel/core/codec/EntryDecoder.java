@@ -185,6 +185,9 @@ abstract class EntryDecoder {
       case SEEN_ORDER -> readSeenOrder(id);
       case WITHDRAWAL -> readWithdrawal(id);
       case SLOT -> readSlotRecord(id);
+      case SIDE_TYPIST ->
+          new Entry.SideTypist(
+              id, readTimestamp(id), readId(), readId(), readInt(1) == 0 ? null : readKey());
       case REVERSAL -> readReversal(id);
       case SPLIT -> new Entry.SplitMarker(id, readId(), readId());
       case REPETITION -> new Entry.Repetition(id, readId(), readId());

@@ -230,6 +230,7 @@ abstract class EntryEncoder {
       case SEEN_ORDER -> writeSeenOrder((Entry.SeenOrder) entry);
       case WITHDRAWAL -> writeWithdrawal((Entry.Withdrawal) entry);
       case SLOT -> writeSlotRecord((Entry.SlotRecord) entry);
+      case SIDE_TYPIST -> writeSideTypist((Entry.SideTypist) entry);
       case REVERSAL -> writeReversal((Entry.Reversal) entry);
       case SPLIT -> {
         Entry.SplitMarker marker = (Entry.SplitMarker) entry;
@@ -376,6 +377,17 @@ abstract class EntryEncoder {
     writeNumber(slots.rows().length);
     for (long row : slots.rows()) {
       writeId(row);
+    }
+  }
+
+  private void writeSideTypist(Entry.SideTypist typist) {
+    int[] removedKey = typist.removedKey();
+    writeTimestamp(typist.timestamp(), typist.id());
+    writeId(typist.winner());
+    writeId(typist.firstId());
+    writeNumber(removedKey == null ? 0 : 1);
+    if (removedKey != null) {
+      writeKey(removedKey);
     }
   }
 

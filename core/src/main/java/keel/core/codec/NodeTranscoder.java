@@ -310,6 +310,11 @@ final class NodeTranscoder {
         fields.copyString();
         fields.copyIds(otherIds, fields.copyVarint(otherNumbers), id);
       }
+      case SIDE_TYPIST -> {
+        copyTimestamp(entryTimestamps, id);
+        fields.copyIds(otherIds, 2, id);
+        copyKeys(id, fields.copyVarint(otherNumbers));
+      }
       case REVERSAL -> {
         fields.copyId(otherIds, id);
         fields.copyString();

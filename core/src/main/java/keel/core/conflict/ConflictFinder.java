@@ -283,7 +283,7 @@ public final class ConflictFinder {
           null,
           span.from(),
           span.to(),
-          conflict.createSides(sites),
+          SideTypists.createSides(nodes, conflict),
           conflict.hashContent());
     }
   }

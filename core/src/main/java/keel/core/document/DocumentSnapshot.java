@@ -26,6 +26,7 @@ import keel.core.Position;
 import keel.core.WorkScope;
 import keel.core.codec.EncodedComposition;
 import keel.core.conflict.ChoiceConflicts;
+import keel.core.conflict.SideTypists;
 import keel.core.history.ChangeFinder;
 import keel.core.history.ChangeHistory;
 import keel.core.history.ChangeReader;
@@ -346,6 +347,11 @@ public final class DocumentSnapshot extends StateView {
   /** See {@link SideHistory#readSides}. */
   public KnownSides readSides(Conflict conflict, EditReader edits) {
     return SideHistory.readSides(toComparedState(), conflict, edits);
+  }
+
+  /** See {@link SideTypists#creditMergedAuthors}; {@link #startConflictBase} needs those. */
+  public Conflict creditMergedAuthors(Conflict conflict) {
+    return SideTypists.creditMergedAuthors(nodes, conflict);
   }
 
   /** Starts a replay of the text from which the sides of {@code conflict} started. */

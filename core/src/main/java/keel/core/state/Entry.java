@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import keel.core.MergeRules;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable element of one of a node's lists. {@link EntryOrder} fixes its position among all
@@ -733,6 +734,20 @@ public sealed interface Entry {
     public TextSides withSides(List<HiddenSide> newSides) {
       return new TextSides(
           id, winner, lower, upperFamily, upper, isClosed, newSides, isReopened, generation);
+    }
+  }
+
+  /**
+   * Records that an author has changed the shown side of the {@link TextSides} with {@code winner}.
+   *
+   * @param firstId the first id of that edit; the author's later characters have higher ones
+   * @param removedKey that of another author's character which the edit has removed, or null
+   */
+  record SideTypist(long id, long timestamp, long winner, long firstId, int @Nullable [] removedKey)
+      implements Entry {
+    @Override
+    public EntryKind kind() {
+      return EntryKind.SIDE_TYPIST;
     }
   }
 

@@ -42,6 +42,7 @@ public enum EntryKind {
   WITHDRAWAL,
   SLOT,
   REVERSAL,
+  SIDE_TYPIST,
   /** Held in a {@link Text}, not in the entry array. It stays last: its ordinal is not stored. */
   CHARACTER;
 

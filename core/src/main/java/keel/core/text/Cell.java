@@ -223,6 +223,20 @@ public final class Cell {
                         && !revertsRestoration(each));
   }
 
+  /**
+   * Returns whether both authors have restored this cell, and another site has removed only the
+   * copy of {@code other}. That may be a redo after a restart, or a deletion.
+   */
+  boolean hasDisputedRestoration(Branch holder, Branch other) {
+    return copies.size() > 1
+        && !isInBase(holder, other)
+        && isRemovedUnseen(holder, other)
+        && listChanges().stream().allMatch(Change::isAuthored)
+        && copies.stream()
+            .filter(copy -> copy.removal() != null && !holder.hasSeen(copy.removal()))
+            .noneMatch(copy -> holder.hasSeen(copy.insertion()));
+  }
+
   /** Returns whether the first change of this cell by the author of {@code removal} restored it. */
   private boolean revertsRestoration(Change removal) {
     long firstId =

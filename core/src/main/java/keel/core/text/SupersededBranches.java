@@ -81,6 +81,7 @@ final class SupersededBranches {
         insertions,
         (branch, other) ->
             isBase(branch, other)
+                && !hasDisputedRestoration(branch, other)
                 && Cell.isIntact(hunk, other)
                 && !(branch.hasSeenAllOf(other, authoredChanges) && hasHiddenWord(branch, other)));
     removeBranches(insertions, this::undoesHiddenSide);
@@ -157,8 +158,17 @@ final class SupersededBranches {
                         || cell.isRemovedUnseen(branch, other)
                         || (cell.isIn(branch) == cell.isIn(other)
                             && cell.isChangedByMergeIn(other)))
+        && !hasDisputedRestoration(branch, other)
         && Cell.isIntact(hunk, other)
         && !hasHiddenWord(branch, other);
+  }
+
+  private boolean hasDisputedRestoration(Branch first, Branch second) {
+    return hunk.stream()
+        .anyMatch(
+            cell ->
+                cell.hasDisputedRestoration(first, second)
+                    || cell.hasDisputedRestoration(second, first));
   }
 
   private boolean hasHiddenWord(Branch branch, Branch other) {

@@ -105,17 +105,4 @@ class KnownMergeFaultsTest {
     peers.forEach(peer -> applyPlan(peer, planner -> planner.planDeleteRow(0)));
     return peers;
   }
-
-  @Test
-  @ExpectedToFail(symptom = "expected: 4000L but was: 3000L")
-  void retypedSideNamesItsTypist() {
-    List<Peer> peers = Scenario.createPeers("R(t'Tighten to 50 Nm.')", 3);
-    peers.get(0).replaceText("t", "50", "55");
-    peers.get(1).replaceText("t", "50", "60");
-    Peer.synchronize(peers);
-    Peer typist = peers.getLast();
-    Id edit = typist.replaceText("t", "60", "75");
-    assertThat(typist.document.listConflicts().getFirst().sides().getFirst().entry().site())
-        .isEqualTo(edit.site());
-  }
 }

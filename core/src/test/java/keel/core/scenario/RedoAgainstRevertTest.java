@@ -75,7 +75,7 @@ class RedoAgainstRevertTest {
   }
 
   @ParameterizedTest
-  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "TEXT")
+  @EnumSource
   void randomReversalsKeepEachNetChangeOrAreListed(Command command) {
     for (int seed = 0; seed < Integer.getInteger("keel.reversals.count", 100); seed++) {
       Random random = new Random(new Random(seed).nextLong());
@@ -103,15 +103,6 @@ class RedoAgainstRevertTest {
       }
       assertMerge(peers, expected, trace.toString());
     }
-  }
-
-  /** See journal/bugs/redo-cancels-revert.md. */
-  @Test
-  @ExpectedToFail(
-      value = "a redo after a restart counts as another author's deletion",
-      symptom = "Vent the line.* but was: .*Vent line")
-  void randomReversalsOfATextKeepEachNetChangeOrAreListed() {
-    randomReversalsKeepEachNetChangeOrAreListed(Command.TEXT);
   }
 
   @Test

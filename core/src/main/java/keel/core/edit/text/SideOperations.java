@@ -1,7 +1,12 @@
 package keel.core.edit.text;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
+import keel.core.conflict.SideTypists;
 import keel.core.conflict.TextConflict;
 import keel.core.conflict.TextConflicts;
 import keel.core.edit.context.EditContext;
@@ -9,6 +14,8 @@ import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.Inverse;
 import keel.core.state.Node;
+import keel.core.state.PackedIds;
+import keel.core.state.Run;
 import keel.core.text.Patch;
 import keel.core.text.SideIndex;
 import keel.core.text.TextRange;
@@ -17,6 +24,9 @@ import keel.core.tree.Joins;
 
 /** Closes and reopens the hidden sides of text conflicts. Their text must have been opened. */
 public final class SideOperations {
+  /** The undo of a typist's change credits the side to the previous one. */
+  private static final int MAX_TYPIST_COUNT = 4;
+
   private final EditContext edit;
   private final List<SplicedRange> deferredRanges = new ArrayList<>(0);
   private boolean isDeferring;
@@ -77,6 +87,57 @@ public final class SideOperations {
         closeSides(conflict);
       }
     }
+  }
+
+  /**
+   * Credits each shown side that {@code splice} has changed to its author, unless it is an undo.
+   */
+  void recordTypist(SplicedRange range, Inverse.RevertSplice splice) {
+    Node family = range.family();
+    if (isDeferring || !family.hasKind(EntryKind.TEXT_SIDE)) {
+      return;
+    }
+    int[] removedKey =
+        Arrays.stream(splice.removed().getRuns())
+            .filter(run -> !edit.requestingAuthor.test(run.getNewestId()))
+            .map(Run::key)
+            .findFirst()
+            .orElse(null);
+    if (removedKey == null
+        && Arrays.stream(splice.inserted().getRuns())
+            .noneMatch(run -> edit.isNew(run.getNewestId()))) {
+      return;
+    }
+    TextRange keys = new TextRange(family, range.first(), range.last());
+    LongSet winners = new LongOpenHashSet();
+    for (Entry.TextSides entry : family.<Entry.TextSides>getList(EntryKind.TEXT_SIDE)) {
+      if (!entry.isClosed()
+          && entry.winner() != PackedIds.NONE
+          && TextConflicts.touches(new Patch.Item<>(family.id, entry), keys, edit.sites)
+          && winners.add(entry.winner())
+          && !edit.requestingAuthor.test(SideTypists.findAuthor(family, entry, edit.sites))) {
+        pruneTypists(family, entry.winner());
+        edit.insertEntry(
+            family.id,
+            new Entry.SideTypist(
+                edit.createId(), edit.timestamp, entry.winner(), edit.getFirstId(), removedKey));
+      }
+    }
+  }
+
+  /** Makes room for a typist of {@code winner}, and removes those of closed conflicts. */
+  private void pruneTypists(Node family, long winner) {
+    LongSet openWinners =
+        LongOpenHashSet.toSet(
+            family.<Entry.TextSides>getList(EntryKind.TEXT_SIDE).stream()
+                .filter(entry -> !entry.isClosed())
+                .mapToLong(Entry.TextSides::winner));
+    Stream.concat(
+            SideTypists.listTypists(family, winner, edit.sites).stream().skip(MAX_TYPIST_COUNT - 1),
+            family.<Entry.SideTypist>getList(EntryKind.SIDE_TYPIST).stream()
+                .filter(typist -> !openWinners.contains(typist.winner())))
+        .toList()
+        .forEach(typist -> edit.removeEntry(family.id, typist.id()));
   }
 
   /** A closed entry stays, to close the copy that a concurrent edit may have stored. */

@@ -17,6 +17,7 @@ import keel.core.Mark;
 import keel.core.NodeState;
 import keel.core.PinnedUnicode;
 import keel.core.conflict.ConflictFinder;
+import keel.core.conflict.SideTypists;
 import keel.core.conflict.TextConflict;
 import keel.core.conflict.TextConflict.Span;
 import keel.core.conflict.TextConflicts;
@@ -84,7 +85,7 @@ public record TextConflictResolver(
     Node host = edit.nodes.getNode(span.host());
     for (Conflict listed : ConflictFinder.findOpen(edit.nodes, host)) {
       int sideIndex =
-          listed.sides().stream()
+          SideTypists.creditMergedAuthors(edit.nodes, listed).sides().stream()
               .map(Conflict.Side::entry)
               .toList()
               .indexOf(edit.sites.unpack(version.author()));

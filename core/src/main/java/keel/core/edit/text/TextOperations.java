@@ -213,6 +213,7 @@ public final class TextOperations {
     }
     SplicedRange range = SplicedRange.of(family, splice.removed(), splice.inserted(), edit.sites);
     sides.closeEqualSides(range);
+    sides.recordTypist(range, splice);
     edit.inverses.add(splice);
   }
 

@@ -59,7 +59,8 @@ record CombinationResource(ApiContext context) implements Handler {
   }
 
   private static SideComparison compareSides(
-      DocumentSnapshot snapshot, StoredEdits edits, Conflict conflict) {
+      DocumentSnapshot snapshot, StoredEdits edits, Conflict listed) {
+    Conflict conflict = snapshot.creditMergedAuthors(listed);
     ConflictBase base =
         snapshot.startConflictBase(
             conflict,

@@ -1,0 +1,98 @@
+package keel.core.conflict;
+
+import java.util.ArrayList;
+import java.util.List;
+import keel.core.Conflict;
+import keel.core.state.Entry;
+import keel.core.state.Entry.SideTypist;
+import keel.core.state.EntryKind;
+import keel.core.state.EntryOrder;
+import keel.core.state.Node;
+import keel.core.state.NodeSource;
+import keel.core.state.PackedIds;
+import keel.core.state.Run;
+import keel.core.state.SiteTable;
+import keel.core.state.Text;
+
+/** Credits the shown side of a text conflict to the latest author whose change it still has. */
+public final class SideTypists {
+  private SideTypists() {}
+
+  static List<Conflict.Side> createSides(NodeSource nodes, TextConflict conflict) {
+    List<Conflict.Side> sides = new ArrayList<>(conflict.createSides(nodes.sites));
+    TextConflict.Version shown = conflict.versions().getFirst();
+    conflict.entries().stream()
+        .filter(item -> shown.hidden() == null && item.content().winner() == shown.author())
+        .mapToLong(item -> findAuthor(nodes.getNode(item.family()), item.content(), nodes.sites))
+        .filter(author -> author != shown.author())
+        .findFirst()
+        .ifPresent(
+            author ->
+                sides.set(
+                    0,
+                    new Conflict.Side(
+                        Conflict.Action.EDIT,
+                        nodes.sites.unpack(author),
+                        shown.text(),
+                        null,
+                        shown.marks())));
+    return sides;
+  }
+
+  /** Returns {@code listed} with the concurrent edits of its sides, instead of a later typist. */
+  public static Conflict creditMergedAuthors(NodeSource nodes, Conflict listed) {
+    return listed.kind() != Conflict.Kind.CONCURRENT_TEXT
+        ? listed
+        : TextConflicts.findOpen(nodes, nodes.getNode(nodes.sites.pack(listed.node()))).stream()
+            .filter(conflict -> conflict.spans().getFirst().from() == listed.from())
+            .map(conflict -> conflict.createSides(nodes.sites).getFirst().entry())
+            .findFirst()
+            .map(
+                entry -> {
+                  List<Conflict.Side> sides = new ArrayList<>(listed.sides());
+                  Conflict.Side shown = sides.getFirst();
+                  sides.set(
+                      0,
+                      new Conflict.Side(shown.action(), entry, shown.value(), null, shown.marks()));
+                  return listed.withSides(sides);
+                })
+            .orElse(listed);
+  }
+
+  /** Returns an id of the author of the side that is shown instead of those of {@code entry}. */
+  public static long findAuthor(Node family, Entry.TextSides entry, SiteTable sites) {
+    return listTypists(family, entry.winner(), sites).stream()
+        .filter(typist -> hasChange(family, entry, typist, sites))
+        .mapToLong(SideTypist::id)
+        .findFirst()
+        .orElse(entry.winner());
+  }
+
+  /** Returns the latest first. */
+  public static List<SideTypist> listTypists(Node family, long winner, SiteTable sites) {
+    EntryOrder order = new EntryOrder(sites);
+    return family.<SideTypist>getList(EntryKind.SIDE_TYPIST).stream()
+        .filter(typist -> typist.winner() == winner)
+        .sorted((a, b) -> order.compareTimes(b.timestamp(), b.id(), a.timestamp(), a.id()))
+        .toList();
+  }
+
+  private static boolean hasChange(
+      Node family, Entry.TextSides entry, SideTypist typist, SiteTable sites) {
+    Text text = family.text;
+    int[] removedKey = typist.removedKey();
+    if (removedKey != null
+        && text.getRank(removedKey, sites) == text.getRankAfter(removedKey, sites)) {
+      return true;
+    }
+    int start = text.getRankAfter(entry.lower(), sites);
+    int end = entry.upperFamily() == family.id ? text.getRank(entry.upper(), sites) : text.length();
+    for (Run run : text.slice(start, Math.max(start, end)).getRuns()) {
+      if (run.getSiteIndex() == PackedIds.getSiteIndex(typist.id())
+          && run.getNewestId() >= typist.firstId()) {
+        return true;
+      }
+    }
+    return false;
+  }
+}
