@@ -24,4 +24,4 @@ Any other edit of that property removes the records. A node omits a conflict tha
 
 ## Cost
 
-One entry for each node and property that an undo changes; a node keeps 16 of each device. Text has none. Undos of earlier releases have none, so their races stay unlisted.
+One entry for each node and property that an undo changes; a node keeps 16 of each device. Text has none, as its merge knows [which restoration a redo removes](bugs/redo-after-restart-cancels-restored-text.md). Undos of earlier releases have none, so their races stay unlisted.

@@ -40,7 +40,12 @@ Most of those and of later failures were faults of the oracle; these were real:
 - Deleting the first row closed an open conflict, because a copy's own slot counted as seen. The copy now keeps it.
 - **Wrong guess:** that a slot is safe if its row and its column have each been seen with the value. One author adds a row, another a column, and an existing empty slot gets a torque.
 - Two entries in one cell were exempt as competing copies, also if they came from different spans.
+- Undoing a merge of columns released the rows that it cut off, because their slots had never changed. Only the slots that the undone edit had added are released now.
+- An empty merged cell had no records, so a concurrent value spread unnoticed. A slot that no edit had changed counted as seen also by the typists of a copy.
+- [A row without entries](bugs/moved-row-without-entries-loses-value.md) lost its value when it was moved.
 - The check read only the rows of the cell. It missed a column that another row retains, and one whose declaration followed a row.
+
+The final rule had no violation in the 16,000 histories from seed 205,000.
 
 ## What it replaced
 
@@ -50,5 +55,6 @@ The guard itself stays, as a skipped undo is better than a listed wrong value. `
 ## Cost
 
 - More conflicts, each of them a slot that nobody saw so: a merge, or an inserted row or column, against a change of the value; a merge against a value in its way; a resize against another in the other direction.
+- An edit of a released format has no records. If it races with a command near its merged cell, a correct slot can be listed.
 - A key in a merged cell writes one record with the ids of its rows, and reads the rows around it twice: about 285,000 method calls in a table of 400 or of 1,600 rows (`SlotCostTest`).
 - A column that is retained only by a row over 128 rows away is not checked.

@@ -10,7 +10,7 @@ The intention checker and independent testers (models) found these. Each has an 
 | An undone move retires a rejected move (8233810). | Retire rejections only if the rejected node itself moves. | A local indent or outdent then breaks the rule for local commands, also in seed 40001206. |
 | Two deletions divide a merged cell (12013964, 20020109). | Copy the cell into the first row that was not inserted. | Both pass, but one user's inserted row loses the value. Copies that differ [are listed](copied-cell-misses-change.md) instead. |
 | A delayed warning before a step that left over 16 moves ago is not listed. | Keep every departure. | The test passes, but a parent grows with each move, and 6,000 moves took twice as long. |
-| The undo of an unseen deletion escapes a delayed deletion of the section, as a listed conflict. | None | |
+| The undo of an unseen deletion escapes a delayed deletion of the section, as a listed conflict. | None built | The undo cannot fix it: the marker equals that of a deleter who had seen the first deletion, and then the step must return. The deleter would have to name its deleted descendants, which are in no child list, so each deletion with a `base` would scan the index of the memory area. |
 | Several overlapping indents and undos reorder steps (8441949 and others). | None for these seeds | [Other fixes of the order](restored-order-is-wrong.md) did not close them. |
 | A reused row that is restored after a column command has the former columns. | None | Counting deleted references would refuse column commands for good. |
 | The copy in a moved row keeps a concurrently deleted column, marked as retained. | None | |

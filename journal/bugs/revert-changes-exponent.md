@@ -8,5 +8,6 @@
 - **Fix.** An edit delimits the marks of its merge; in one of format 2, they lie between the merge's text and its sides. `InverseRecorder` adds the guard, and orders the marks.
 - **Tests.** `ConflictChoiceTest` and `FormatTwoEditsTest`.
 - **Cost.** Two more steps in an edit that stores merged marks.
-- **Open, with no attempt.** The revert of a splice against an old `revision` does not show the side that it hid; the conflict stays listed (expected failure in `ConflictChoiceTest`).
+- **Open.** The revert of a splice against an old `revision` does not show the side that it hid. It is reported as skipped, and the conflict stays listed (`ConflictChoiceTest`, also an expected failure).
+  That splice stores its merge, so no head proves that the side has only its change. [Swapping the sides](../undo-in-a-conflict.md#the-exception-a-disputed-choice) was built, and invented a word.
   That copy of the checker still had a wrong mark in 2 of 2,000 `marks` histories, and an added space in 1 of 2,000 `traced_characters` histories; see [the mark](reverted-revert-drops-mark.md) and [the space](reverted-choice-adds-space.md).

@@ -73,10 +73,21 @@ record UnseenText(NodeSource nodes, Long2ObjectMap<Entry.TextHead> heads) {
     if (head == null) {
       return false; // An edit of format 1.
     }
-    // A join puts distant indexes side by side.
-    return family.hasKind(EntryKind.JOIN)
-        ? families.stream().anyMatch(each -> hasChange(each, 0, each.text.length(), head))
-        : hasChange(family, Math.max(0, start), Math.min(family.text.length(), end), head);
+    if (hasChange(family, Math.max(0, start), Math.min(family.text.length(), end), head)) {
+      return true;
+    }
+    // A join puts distant indexes side by side, but only at the ends of the parts of a text.
+    boolean reachesJoin =
+        family.hasKind(EntryKind.JOIN)
+            && (start <= 0
+                || end >= family.text.length()
+                || family.<Entry.Boundary>getList(EntryKind.TEXT_BOUNDARY).stream()
+                    .mapToInt(boundary -> family.text.getRank(boundary.key(), nodes.sites))
+                    .anyMatch(index -> start <= index && index <= end));
+    return reachesJoin
+        && families.stream()
+            .filter(each -> each.id != family.id || family.hasKind(EntryKind.TEXT_BOUNDARY))
+            .anyMatch(each -> hasChange(each, 0, each.text.length(), head));
   }
 
   private boolean hasChange(Node family, int start, int end, Entry.TextHead head) {

@@ -171,6 +171,18 @@ class ConflictChoiceTest {
   }
 
   @Test
+  void revertOfAStaleSpliceSaysThatItLeavesTheSide() {
+    String revision = first.getRevision("u");
+    first.replaceText("u", "40", "55");
+    Id splice = first.apply(new Operation.Splice(first.getId("u"), 4, 2, "60", revision));
+
+    assertThat(first.document.listSkippedNodes(first.revertEdits(splice))).hasSize(1);
+    assertThat(first.document.listConflicts().getFirst().sides())
+        .extracting(side -> side.value())
+        .containsExactlyInAnyOrder("Use 55 Nm here.", "Use 60 Nm here.");
+  }
+
+  @Test
   void oppositeChoicesOfAnOrderConflict() {
     first.moveNode("B", "A", 0);
     second.insertNode("R", 3, "w");

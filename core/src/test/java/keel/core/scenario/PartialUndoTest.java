@@ -223,7 +223,6 @@ class PartialUndoTest {
   }
 
   @Test
-  @ExpectedToFail(symptom = "expected: .Now Open the valve slowly and")
   void revertInAJoinedTextIsTheSameOnEachPeer() {
     List<Peer> peers = Scenario.createPeers("P(a'Open the valve slowly ' b'and wait here')", 2);
     peers.getFirst().joinText("b", "a");
@@ -234,7 +233,8 @@ class PartialUndoTest {
 
     peers.forEach(peer -> peer.revertEdits(edit));
 
-    assertThat(peers.getLast().getText("a")).isEqualTo(peers.getFirst().getText("a"));
+    peers.forEach(
+        peer -> assertThat(peer.getText("a")).isEqualTo("Now Open the valve slowly and wait here"));
   }
 
   private static void insertMergedCell(Peer peer) {
