@@ -276,6 +276,7 @@ public final class ConflictFinder {
   }
 
   private void addTextConflicts() {
+    Node family = nodes.getTextFamily(node);
     for (TextConflict conflict : TextConflicts.findOpen(nodes, node)) {
       TextConflict.Span span = conflict.spans().getFirst();
       addConflict(
@@ -283,7 +284,7 @@ public final class ConflictFinder {
           null,
           span.from(),
           span.to(),
-          SideTypists.createSides(nodes, conflict),
+          SideTypists.createSides(nodes, family, conflict),
           conflict.hashContent());
     }
   }

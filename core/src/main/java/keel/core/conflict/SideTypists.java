@@ -18,12 +18,18 @@ import keel.core.state.Text;
 public final class SideTypists {
   private SideTypists() {}
 
-  static List<Conflict.Side> createSides(NodeSource nodes, TextConflict conflict) {
+  /** {@code family} is that of the node which lists {@code conflict}; it is not read again. */
+  static List<Conflict.Side> createSides(NodeSource nodes, Node family, TextConflict conflict) {
     List<Conflict.Side> sides = new ArrayList<>(conflict.createSides(nodes.sites));
     TextConflict.Version shown = conflict.versions().getFirst();
     conflict.entries().stream()
         .filter(item -> shown.hidden() == null && item.content().winner() == shown.author())
-        .mapToLong(item -> findAuthor(nodes.getNode(item.family()), item.content(), nodes.sites))
+        .mapToLong(
+            item ->
+                findAuthor(
+                    item.family() == family.id ? family : nodes.getNode(item.family()),
+                    item.content(),
+                    nodes.sites))
         .filter(author -> author != shown.author())
         .findFirst()
         .ifPresent(

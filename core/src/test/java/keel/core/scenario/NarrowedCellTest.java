@@ -8,9 +8,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import keel.core.Id;
+import keel.core.Mark;
+import keel.core.NodeContent;
 import keel.core.Operation;
+import keel.core.Position;
+import keel.core.replace.Replacement;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -59,6 +65,50 @@ class NarrowedCellTest {
     peer.apply(new Operation.Restore(row));
     if (peer.describeConflicts().isEmpty()) {
       assertThat(renderGrid(peer)).doesNotContain("35[3x1]");
+    }
+  }
+
+  @Test
+  void changeOfNestedContentIsListedOnlyIfItMissesARow() {
+    List<BiFunction<Peer, List<Id>, Operation>> changes =
+        List.of(
+            (_, lines) -> new Operation.Splice(lines.getFirst(), 0, 2, "35", null),
+            (_, lines) -> new Operation.SplitText(lines.getFirst(), 3, null),
+            (_, lines) -> new Operation.JoinText(lines.getLast(), lines.getFirst()),
+            (_, lines) -> new Operation.Delete(lines.getLast()),
+            (_, lines) ->
+                new Operation.AddMark(lines.getFirst(), new Mark(1, 2, "sup", Map.of()), null),
+            (_, lines) -> new Operation.SetAttribute(lines.getLast(), "role", "note"),
+            (peer, lines) ->
+                new Operation.Move(lines.getLast(), TableTest.getEntry(peer, 1, 0), Position.LAST),
+            (_, lines) ->
+                new Operation.Replace(lines.getFirst(), new Replacement("50", "35", true, false)));
+    for (BiFunction<Peer, List<Id>, Operation> change : changes) {
+      Consumer<Peer> script =
+          peer ->
+              peer.apply(
+                  change.apply(peer, peer.document.getChildren(TableTest.getEntry(peer, 1, 1))));
+      Consumer<Peer> insertion = peer -> applyPlan(peer, planner -> planner.planInsertRow(2));
+      new Scenario(NarrowedCellTest::insertParagraphs)
+          .editOffline(insertion.andThen(script))
+          .assertConflicts();
+      new Scenario(NarrowedCellTest::insertParagraphs)
+          .editOffline(
+              insertion.andThen(script).andThen(peer -> peer.undoEdit(peer.log.getLast().getId())))
+          .assertConflicts();
+      new Scenario(NarrowedCellTest::insertParagraphs)
+          .editOffline(insertion)
+          .editOffline(script)
+          .assertConflicts("concurrent_split:_");
+    }
+  }
+
+  private static void insertParagraphs(Peer peer) {
+    MergedCellTest.insertTable(peer);
+    for (String text : List.of("50 Nm ", "dry")) {
+      peer.apply(
+          new Operation.Insert(
+              TableTest.getEntry(peer, 1, 1), Position.LAST, NodeContent.of("para", "", text)));
     }
   }
 

@@ -18,7 +18,6 @@ import java.util.Random;
 import keel.core.Id;
 import keel.core.Operation;
 import keel.core.Position;
-import keel.testing.ExpectedToFail;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

@@ -9,7 +9,6 @@ import java.util.function.Function;
 import keel.core.Conflict;
 import keel.core.Id;
 import keel.core.Operation;
-import keel.testing.ExpectedToFail;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;

@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import keel.core.Id;
 import keel.core.NodeContent;
 import keel.core.Operation;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -55,6 +56,16 @@ class SlotCostTest {
     long largeCount = WorkCounter.measureWork(work, 4 * ROW_COUNT).callCount();
     double maxGrowth = work.name().endsWith("IN_A_SMALL_CELL") ? 1.5 : 5;
     assertThat((double) largeCount / smallCount).isLessThan(maxGrowth);
+  }
+
+  @Test
+  void keyInAMergedCellKeepsItsSize() {
+    Peer peer = createTable(8, 4);
+    Id entry = getEntry(peer, 0, 1);
+    for (int offset = 2; offset < 2000; offset++) {
+      peer.apply(new Operation.Splice(entry, offset, 0, offset % 6 == 0 ? " " : "a", null));
+    }
+    assertThat(peer.log.getLast().bytes().length).isLessThan(peer.log.get(20).bytes().length + 16);
   }
 
   /** A column command gives each merged cell its records. */
