@@ -55,6 +55,7 @@ The guard itself stays, as a skipped undo is better than a listed wrong value. `
 ## Cost
 
 - More conflicts, each of them a slot that nobody saw so: a merge, or an inserted row or column, against a change of the value; a merge against a value in its way; a resize against another in the other direction.
+  In 2,000 histories of the intention checker from seed 510000000, with live clocks, `tables` ends with 1,447 conflicts instead of 1,414, and `spans` with 1,124 instead of 1,009.
 - An edit of a released format has no records. If it races with a command near its merged cell, a correct slot can be listed.
 - A key in a merged cell writes one record with the ids of its rows, and reads the rows around it twice: about 285,000 method calls in a table of 400 or of 1,600 rows (`SlotCostTest`).
 - A column that is retained only by a row over 128 rows away is not checked.
