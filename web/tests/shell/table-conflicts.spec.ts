@@ -29,3 +29,23 @@ for (const [headline, firstActions, secondAction] of [
     await expect(panel).not.toContainText(headline);
   });
 }
+
+test("A merged value may not apply to all its rows", async ({ startPeers, openEditor }) => {
+  const [first, second] = await startPeers(createManual(createTable(["M8", "25"], ["M9", ""])));
+  const cell = await first.findNodeId("25");
+  const [ann, bo] = [await openEditor(first, "Ann", cell), await openEditor(second, "Bo", cell)];
+  await editConcurrently(first, second, async () => {
+    await placeCaret(ann, cell);
+    await clickAction(ann, "Merge down");
+    await waitUntilSaved(ann);
+    await placeCaret(bo, cell);
+    await bo.keyboard.type("0 ");
+    await waitUntilSaved(bo);
+  });
+
+  const panel = await openPanel(ann, "Conflicts");
+  await expect(panel).toContainText("A merged value may not apply to all its rows");
+  await expect(panel).toContainText("did not see it in the row");
+  await panel.getByRole("button", { name: "Keep as it is" }).click();
+  await expect(panel).not.toContainText("A merged value may not apply");
+});
