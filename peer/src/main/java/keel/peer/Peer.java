@@ -350,7 +350,8 @@ public final class Peer implements AutoCloseable {
                 threads.getRequestWorker(),
                 threads.getStreamWorker()),
             options.dataDirectory());
-    router.setMergeOffloader(new TextMergeQueue(opened, threads.getMergeWorker()));
+    router.setMergeOffloader(
+        new TextMergeQueue(opened, links.getReplicator(), threads.getMergeWorker()));
     return router;
   }
 

@@ -23,8 +23,6 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
@@ -32,11 +30,9 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import keel.core.Id;
 import keel.core.MergeLimitException;
 import keel.core.ReadCancelledException;
 import keel.core.WorkScope;
-import keel.core.document.Document;
 import keel.formats.json.Json;
 import keel.formats.json.JsonReader;
 import org.jspecify.annotations.Nullable;
@@ -52,9 +48,6 @@ public final class Exchange {
 
   /** A step of a {@code GET} request. It ends soon after its client has left. */
   public interface ReadStep extends Runnable {}
-
-  /** A text that has changed during this many merges on a worker is merged on the event loop. */
-  private static final int MAX_OFFLOADED_MERGE_COUNT = 3;
 
   private final HttpConnection connection;
   private final Channel channel;
@@ -168,33 +161,13 @@ public final class Exchange {
    * made an edit, a worker does that merge, and the step starts again. Other requests go on.
    */
   public void runRepeatableStep(Handler step) {
-    runWithMergeLimit(step, new ArrayList<>(0));
-  }
-
-  private void runWithMergeLimit(Handler step, List<Id> offloadedNodes) {
-    MergeOffloader merges = offloader;
-    MergeLimitException exceeded =
-        WorkScope.callWithMergeLimit(
-            merges == null ? Long.MAX_VALUE : Document.MERGE_WORK_LIMIT, () -> callStep(step));
-    if (exceeded == null) {
-      return;
-    }
-    Id node = exceeded.getNode();
-    if (merges == null
-        || node == null
-        || Collections.frequency(offloadedNodes, node) == MAX_OFFLOADED_MERGE_COUNT) {
+    if (offloader == null) {
       WorkScope.callUnlimited(() -> callStep(step));
-      return;
+    } else {
+      new RepeatableStep(
+              () -> isAbandoned && isRead() ? null : callStep(step), offloader, getEventLoop())
+          .run();
     }
-    offloadedNodes.add(node);
-    // After a failed merge, the step meets the failure itself.
-    Runnable retry =
-        () -> {
-          if (!isAbandoned || !isRead()) {
-            runWithMergeLimit(step, offloadedNodes);
-          }
-        };
-    callStep(_ -> merges.mergeText(node).whenCompleteAsync((_, _) -> retry.run(), getEventLoop()));
   }
 
   /** Returns the only exception that is no reply. */

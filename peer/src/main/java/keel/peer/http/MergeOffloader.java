@@ -7,4 +7,10 @@ import keel.core.Id;
 public interface MergeOffloader {
   /** Call it on the event loop. The result completes on any thread. */
   CompletableFuture<?> mergeText(Id node);
+
+  /**
+   * Merges no remote edit from the completion of the result until that of {@code end}. Call it on
+   * the event loop.
+   */
+  CompletableFuture<?> suspendRemoteEdits(CompletableFuture<?> end);
 }

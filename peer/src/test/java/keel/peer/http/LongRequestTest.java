@@ -19,6 +19,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import keel.core.Id;
 import keel.core.MergeLimitException;
 import keel.core.ReadCancelledException;
@@ -39,6 +40,11 @@ class LongRequestTest {
   private final Router router = new Router();
   private final BlockingQueue<CompletableFuture<Void>> merges = new LinkedBlockingQueue<>();
   private final AtomicBoolean isMergeShared = new AtomicBoolean();
+  private final AtomicLong maxStepWork = new AtomicLong();
+
+  /** Yields the end of the suspension of remote edits. */
+  private final CompletableFuture<CompletableFuture<?>> suspension = new CompletableFuture<>();
+
   private InetSocketAddress address;
 
   @AfterEach
@@ -94,14 +100,40 @@ class LongRequestTest {
     }
   }
 
+  /** A remote edit invalidates each merge that ends before the suspension. */
+  @ParameterizedTest
+  @ValueSource(strings = {"GET", "POST"})
+  void textThatKeepsChangingIsNotMergedOnTheEventLoop(String method) throws Exception {
+    startServer();
+    try (Socket costly = sendRequest(method, "/costly")) {
+      CompletableFuture<Void> merge = merges.poll(TIMEOUT_SECONDS, SECONDS);
+      while (!suspension.isDone()) {
+        merge.complete(null);
+        merge = merges.poll(TIMEOUT_SECONDS, SECONDS);
+      }
+      try (Socket other = sendRequest("POST", "/other")) {
+        assertThat(readReply(other)).startsWith("HTTP/1.1 200");
+      }
+      assertThat(suspension.get()).isNotDone();
+
+      isMergeShared.set(true);
+      merge.complete(null);
+
+      assertThat(readReply(costly)).startsWith("HTTP/1.1 200");
+      assertThat(suspension.get()).succeedsWithin(TIMEOUT_SECONDS, SECONDS);
+      assertThat(maxStepWork).hasValue(0);
+    }
+  }
+
   @Test
-  void textThatKeepsChangingIsStillAnswered() throws Exception {
+  void mergeThatCannotBeSharedIsStillAnswered() throws Exception {
     startServer();
     try (Socket costly = sendRequest("POST", "/costly")) {
-      for (int attempt = 0; attempt < 3; attempt++) {
+      for (int attempt = 0; attempt < 4; attempt++) {
         merges.poll(TIMEOUT_SECONDS, SECONDS).complete(null);
       }
       assertThat(readReply(costly)).startsWith("HTTP/1.1 200");
+      assertThat(suspension.get()).succeedsWithin(TIMEOUT_SECONDS, SECONDS);
     }
   }
 
@@ -111,15 +143,25 @@ class LongRequestTest {
     } catch (MergeLimitException _) {
       throw new MergeLimitException(new Id(2, 1));
     }
+    maxStepWork.accumulateAndGet(WorkScope.getMergeWork(), Math::max);
     exchange.sendJson(_ -> {});
   }
 
   private void startServer() {
     router.setMergeOffloader(
-        _ -> {
-          CompletableFuture<Void> merge = new CompletableFuture<>();
-          merges.add(merge);
-          return merge;
+        new MergeOffloader() {
+          @Override
+          public CompletableFuture<?> mergeText(Id node) {
+            CompletableFuture<Void> merge = new CompletableFuture<>();
+            merges.add(merge);
+            return merge;
+          }
+
+          @Override
+          public CompletableFuture<?> suspendRemoteEdits(CompletableFuture<?> end) {
+            suspension.complete(end);
+            return CompletableFuture.completedFuture(null);
+          }
         });
     router.addPublicRoute(HttpMethod.GET, "/costly", this::readCostlyText);
     router.addPublicRoute(

@@ -3,6 +3,7 @@ package keel.replication.stream;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import keel.core.ArchiveUnavailableException;
@@ -54,6 +55,9 @@ public final class Merger {
   private final Timer timer;
 
   private long pausedUntilMillis;
+
+  /** The calls of {@link #suspendMerges} that have not ended. */
+  private int suspensionCount;
 
   private boolean isForwarding;
 
@@ -125,6 +129,29 @@ public final class Merger {
     return entry.removal;
   }
 
+  /**
+   * Starts no merge until {@code end} completes. The result completes, on any thread, once the
+   * merges that have started have ended. Senders meanwhile wait for credit.
+   */
+  public CompletableFuture<Void> suspendMerges(CompletableFuture<?> end) {
+    suspensionCount++;
+    context.awaitResult(end, _ -> endSuspension(), _ -> endSuspension());
+    return CompletableFuture.allOf(
+        queue.entries.stream()
+            .map(entry -> entry.merge)
+            .filter(Objects::nonNull)
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  private void endSuspension() {
+    suspensionCount--;
+    scheduleRound(0);
+  }
+
+  private boolean mayMerge() {
+    return suspensionCount == 0 && !isPaused();
+  }
+
   /** Returns whether differences wait, or the replica has refused edits. */
   public boolean hasBacklog() {
     return !queue.entries.isEmpty() || isPaused();
@@ -188,7 +215,7 @@ public final class Merger {
       }
       Inbox inbox = inboxes.get(index);
       StreamItem item = inbox.peekItem();
-      if (item != null && !isPaused() && !inbox.connection.isClosed()) {
+      if (item != null && mayMerge() && !inbox.connection.isClosed()) {
         hasProgress = true;
         try {
           if (mergeItem(inbox.connection, item)) {
@@ -234,7 +261,7 @@ public final class Merger {
 
   /** Works on the first entry of the queue; returns false if that waits for the replica. */
   private boolean mergeQueued() {
-    if (isPaused() || queue.entries.isEmpty()) {
+    if (!mayMerge() || queue.entries.isEmpty()) {
       return false;
     }
     if (queue.getEditCount() >= BULK_EDIT_COUNT) {

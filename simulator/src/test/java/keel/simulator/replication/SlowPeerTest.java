@@ -6,6 +6,7 @@ import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import keel.core.Edit;
 import keel.simulator.network.AccessLink;
@@ -36,6 +37,32 @@ class SlowPeerTest {
 
     assertThat(fastDesks).allMatch(desk -> desk.replica.version.contains(last.getId()));
     assertThat(slowDesks).allMatch(desk -> desk.replicator.getStatus().pendingEditCount() > 2000);
+    cluster.awaitConvergence();
+  }
+
+  /** The suspension starts during the merge of a backlog, and live edits keep arriving. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void suspendedPeerMergesNothingAndThenCatchesUp(long seed) {
+    SimulatedCluster cluster = new SimulatedCluster(seed, 6);
+    SimulatedPeer laptop = cluster.peers.getLast();
+    SimulatedPeer suspended = cluster.peers.getFirst();
+    List<SimulatedPeer> desks = cluster.peers.subList(1, 5);
+    laptop.replicator.setOnline(false);
+    laptop.makeEdits(2000, 30);
+    suspended.replica.mergeMicros = 1000;
+    runLoad(cluster, desks, 3000);
+    laptop.replicator.setOnline(true);
+    runLoad(cluster, desks, 1000);
+
+    CompletableFuture<Void> end = new CompletableFuture<>();
+    CompletableFuture<Void> idle = suspended.replicator.suspendMerges(end);
+    assertThat(idle).isNotDone();
+    CompletableFuture<Long> idleDigest = idle.thenApply(_ -> suspended.replica.getVersionDigest());
+    runLoad(cluster, desks, 5000);
+
+    assertThat(idleDigest).isCompletedWithValue(suspended.replica.getVersionDigest());
+    end.complete(null);
     cluster.awaitConvergence();
   }
 
