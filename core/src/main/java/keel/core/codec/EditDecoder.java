@@ -183,17 +183,35 @@ public final class EditDecoder extends ByteEntryDecoder {
   int readSite() {
     int code = input.readInt(siteCount);
     if (code == siteCount) {
-      long site = input.readLong();
-      int siteIndex = sites.findIndex(site);
-      if (version != null && (siteIndex < 0 || version.getCounterAt(siteIndex) == 0)) {
-        throw createError("depends on site " + site + ", which this peer lacks");
-      }
       if (siteCount == siteIndexes.length) {
         siteIndexes = Arrays.copyOf(siteIndexes, 2 * siteCount);
       }
-      siteIndexes[siteCount++] = siteIndex < 0 ? sites.defineSite(site, 0, 1) : siteIndex;
+      siteIndexes[siteCount++] = readSiteId();
     }
     return siteIndexes[code];
+  }
+
+  /** Reads a site in full, and returns its index. */
+  private int readSiteId() {
+    long site = input.readLong();
+    int siteIndex = sites.findIndex(site);
+    if (version != null && (siteIndex < 0 || version.getCounterAt(siteIndex) == 0)) {
+      throw createError("depends on site " + site + ", which this peer lacks");
+    }
+    return siteIndex < 0 ? sites.defineSite(site, 0, 1) : siteIndex;
+  }
+
+  @Override
+  long[] readHeadContext() {
+    int count = readCount();
+    if (count == 0 || input.getArray()[input.getPosition()] != EditEncoder.CONTEXT_COLUMNS) {
+      return sortIds(readIds(count));
+    }
+    input.advance(1);
+    long[] ids = new long[count];
+    Arrays.setAll(ids, _ -> readSiteId());
+    Arrays.setAll(ids, index -> packId((int) ids[index], input.readVarint(), 1));
+    return sortIds(ids);
   }
 
   @Override

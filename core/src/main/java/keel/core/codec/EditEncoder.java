@@ -1,6 +1,7 @@
 package keel.core.codec;
 
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.List;
 import keel.core.ByteWriter;
@@ -34,6 +35,11 @@ public final class EditEncoder extends ByteEntryEncoder implements StepSink {
   static final int UNUSED_FLAG = 16;
 
   static final int RECORD_SKIPPED = 32;
+
+  /** The code of an absent id, with which no plain context starts. */
+  static final int CONTEXT_COLUMNS = 0;
+
+  private static final int MIN_CONTEXT_COLUMN_LENGTH = 32;
 
   private final SiteTable sites;
   private final long firstId;
@@ -151,6 +157,29 @@ public final class EditEncoder extends ByteEntryEncoder implements StepSink {
     if (code == knownCount) {
       siteCodes.put(siteIndex, code);
       output.writeLong(sites.getSite(siteIndex));
+    }
+  }
+
+  /**
+   * Writes a long context as its count, {@link #CONTEXT_COLUMNS}, its sites in ascending order, and
+   * their counters. These bytes depend on neither the author nor the rest of the edit, so a
+   * compressor stores little more than the difference from the previous head of that text.
+   */
+  @Override
+  void writeHeadContext(long[] context) {
+    if (context.length < MIN_CONTEXT_COLUMN_LENGTH) {
+      super.writeHeadContext(context);
+      return;
+    }
+    long[] sorted = context.clone();
+    LongArrays.quickSort(sorted, sites::compareIds);
+    output.writeVarint(sorted.length);
+    output.writeByte(CONTEXT_COLUMNS);
+    for (long id : sorted) {
+      output.writeLong(sites.getSite(PackedIds.getSiteIndex(id)));
+    }
+    for (long id : sorted) {
+      output.writeVarint(PackedIds.getCounter(id));
     }
   }
 

@@ -134,7 +134,7 @@ abstract class EntryDecoder {
   }
 
   /** The input may end long before {@code count} ids, so the array grows as they are read. */
-  private long[] readIds(int count) {
+  final long[] readIds(int count) {
     long[] ids = count == 0 ? LongArrays.EMPTY_ARRAY : new long[Math.min(count, INITIAL_ID_COUNT)];
     for (int index = 0; index < count; index++) {
       if (index == ids.length) {
@@ -146,7 +146,7 @@ abstract class EntryDecoder {
   }
 
   /** Stored ids already ascend, and most received lists are short. */
-  private static long[] sortIds(long[] ids) {
+  static long[] sortIds(long[] ids) {
     for (int count = 1; count < ids.length; count++) {
       long id = ids[count];
       int index = count;
@@ -202,7 +202,7 @@ abstract class EntryDecoder {
       case JOIN -> new Entry.Join(id, readId(), readId(), readId(), readId());
       case JOIN_MARKER -> new Entry.JoinMarker(id, readId(), readId());
       case WORD_CHANGE -> new Entry.WordChange(id, readKey(), readKey(), readContent());
-      case TEXT_HEAD -> new Entry.TextHead(id, readTimestamp(id), readContext());
+      case TEXT_HEAD -> new Entry.TextHead(id, readTimestamp(id), readHeadContext());
       case TOMBSTONE -> readTombstone(id);
       case TEXT_GAP -> readGap(id);
       case TEXT_SIDE -> readTextSides(id);
@@ -409,6 +409,10 @@ abstract class EntryDecoder {
           new HiddenSide.Source(offset, readId(), new Run(readKey(), length, Run.ORIGINAL_ONLY)));
     }
     return new HiddenSide(author, text, marks, sources);
+  }
+
+  long[] readHeadContext() {
+    return readContext();
   }
 
   final long[] readContext() {

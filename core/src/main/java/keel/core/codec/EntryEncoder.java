@@ -274,7 +274,7 @@ abstract class EntryEncoder {
       case TEXT_HEAD -> {
         Entry.TextHead head = (Entry.TextHead) entry;
         writeTimestamp(head.timestamp(), head.id());
-        writeContext(head.context());
+        writeHeadContext(head.context());
       }
       case TOMBSTONE -> writeTombstone((Entry.Tombstone) entry);
       case TEXT_GAP -> writeGap((Entry.PrunedRange) entry);
@@ -402,6 +402,10 @@ abstract class EntryEncoder {
   private void writeDeleteMarker(Entry.DeleteMarker marker) {
     writeTimestamp(marker.timestamp(), marker.id());
     writeContext(marker.context());
+  }
+
+  void writeHeadContext(long[] context) {
+    writeContext(context);
   }
 
   private void writeContext(long[] context) {

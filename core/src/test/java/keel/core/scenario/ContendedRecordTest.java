@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
+import keel.core.Edit;
 import keel.core.Id;
 import keel.core.MalformedDataException;
 import keel.core.MemoryNodeStore;
@@ -17,14 +18,17 @@ import keel.core.Operation;
 import keel.core.RecordScan;
 import keel.core.codec.ColumnSet;
 import keel.core.codec.Composer;
+import keel.core.codec.EditDecoder;
 import keel.core.codec.NodeDecoder;
 import keel.core.codec.NodeEncoder;
 import keel.core.codec.RecordColumns;
 import keel.core.codec.TokenDictionary;
+import keel.core.composition.StepComposer;
 import keel.core.document.Document;
 import keel.core.document.DocumentSnapshot;
 import keel.core.scenario.ContendedHistory.Shape;
 import keel.core.state.Entry;
+import keel.core.state.EntryKind;
 import keel.core.state.Node;
 import keel.core.state.SiteTable;
 import keel.core.state.SymbolTable;
@@ -32,6 +36,7 @@ import keel.testing.ExpectedToFail;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The record of a paragraph in which many authors have stored nearly the same merge. */
 class ContendedRecordTest {
@@ -47,6 +52,38 @@ class ContendedRecordTest {
   void editsAreLinearInTheirAuthors() {
     assertThat(measureEdits(editTwice(Shape.TOKENS, 48)))
         .isLessThan(8 * measureEdits(editTwice(Shape.TOKENS, 12)));
+  }
+
+  /** A cleanup removes the copies of a merge, of which the second round has one for each author. */
+  @ParameterizedTest
+  @ValueSource(ints = {90, 130})
+  void fewConcurrentAuthorsRepeatACleanup(int authorCount) {
+    Peer hub = new ContendedHistory(Shape.VALUE, authorCount, 1).addConcurrentRounds(3, 1).hub;
+
+    assertThat(hub.log.subList(hub.log.size() - authorCount, hub.log.size()))
+        .filteredOn(edit -> countRemovedEntries(edit) > authorCount * 3 / 2)
+        .hasSizeBetween(1, 12);
+  }
+
+  /** The second author names other sites earlier in the edit. */
+  @Test
+  void concurrentHeadsHaveTheSameBytesForTheSameContext() {
+    Peer hub = new ContendedHistory(Shape.TOKENS, 40, 1).addSequentialRounds(1, 1).hub;
+    List<Edit> base = List.copyOf(hub.log);
+    List<byte[]> endings = new ArrayList<>();
+    for (int rank = 100; rank < 102; rank++) {
+      Peer author = new Peer(Map.of(), rank);
+      author.receiveEdits(base);
+      author.apply(new Operation.Splice(hub.getId("p"), 0, 50 * (rank - 100), "x ", null));
+      byte[] bytes = author.log.getLast().bytes();
+      endings.add(Arrays.copyOfRange(bytes, bytes.length - 32 * Long.BYTES, bytes.length));
+      Peer reader = new Peer(Map.of(), 102);
+      reader.receiveEdits(author.log);
+      assertThat(listHeadContext(reader, hub.getId("p")))
+          .hasSizeGreaterThan(32)
+          .isEqualTo(listHeadContext(author, hub.getId("p")));
+    }
+    assertThat(endings.getFirst()).isEqualTo(endings.getLast());
   }
 
   @ParameterizedTest
@@ -180,6 +217,21 @@ class ContendedRecordTest {
       assertThat(reopened.getNode(id)).isEqualTo(expected.document.getNode(id));
     }
     assertThat(reopened.listConflicts()).isEqualTo(expected.document.listConflicts());
+  }
+
+  private static int countRemovedEntries(Edit edit) {
+    SiteTable sites = new SiteTable();
+    StepComposer composer = new StepComposer();
+    EditDecoder.inspect(edit, sites, composer);
+    return composer.listNetSteps().getFirst().removedEntries.size();
+  }
+
+  private static List<Id> listHeadContext(Peer peer, Id id) {
+    List<Entry.TextHead> heads = peer.document.lookUp(id).getList(EntryKind.TEXT_HEAD);
+    return Arrays.stream(heads.getFirst().context())
+        .mapToObj(peer.document.getNodes().sites::unpack)
+        .sorted()
+        .toList();
   }
 
   private static Peer editTwice(Shape shape, int authorCount) {

@@ -48,9 +48,10 @@ public final class TextRecorder {
     void onRemoval(int[] key, String characters, long copy);
   }
 
-  // The mean number of edits from one cleanup to the next; see journal/edit-cost.md.
-  private static final int SIDES_PER_CLEANUP_INTERVAL = 40;
-  private static final int MAX_CLEANUP_INTERVAL = 32;
+  // The mean number of edits from one cleanup to the next; see journal/contended-merge-costs.md.
+  private static final int CLEANUP_SIDE_THRESHOLD = 64;
+  private static final int SIDES_PER_CLEANUP_INTERVAL = 2;
+  private static final int MAX_CLEANUP_INTERVAL = 256;
 
   private final EditContext edit;
 
@@ -140,12 +141,15 @@ public final class TextRecorder {
 
   /**
    * Removing redundant entries, pruning and archiving each read all entries and change no shown
-   * text. In a text with many sides, only a pseudo-random share of the edits does so.
+   * text. In a text with many sides, only a pseudo-random share of the edits does so. Each
+   * concurrent author adds an entry of sides, so the share falls with their number, and few write
+   * the same gaps and archived sides.
    */
   private boolean isCleanupDue(Node family) {
     int interval =
         Math.clamp(
-            family.getList(EntryKind.TEXT_SIDE).size() / SIDES_PER_CLEANUP_INTERVAL,
+            (family.getList(EntryKind.TEXT_SIDE).size() - CLEANUP_SIDE_THRESHOLD)
+                / SIDES_PER_CLEANUP_INTERVAL,
             1,
             MAX_CLEANUP_INTERVAL);
     return Math.floorMod(edit.sites.hashId(edit.getFirstId()), interval) == 0;
