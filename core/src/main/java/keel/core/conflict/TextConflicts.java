@@ -7,15 +7,12 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import keel.core.Mark;
@@ -317,7 +314,8 @@ public final class TextConflicts {
     String words = shownText.replace(Words.PARAGRAPH_BREAK, ' ');
     boolean comparesMarks = nodes.getRules() != MergeRules.FORMAT_2;
     List<Mark> shownMarks = comparesMarks ? readMarks(spans) : List.of();
-    List<Version> versions = new ArrayList<>();
+    ConflictVersions versions =
+        new ConflictVersions(shownText, shownMarks, nodes.getRules(), sites);
     for (Located located : group) {
       TextSides entry = located.item.content();
       int prefixLength =
@@ -332,59 +330,29 @@ public final class TextConflicts {
       // After a move, two sides can span different paragraphs, so one's end may lie in a word.
       int end = Math.max(start, Words.findEnd(words, located.getTo() - from) - suffixLength);
       for (HiddenSide stored : located.sides) {
-        HiddenSide side = JoinedWords.addSpaces(stored, prefixLength > 0, suffixLength > 0);
-        List<Mark> marks = Marks.sliceMarks(shownMarks, 0, start, 0);
-        side.marks().forEach(mark -> marks.add(mark.shift(start)));
-        marks.addAll(
-            Marks.sliceMarks(shownMarks, end, shownText.length(), start + side.text().length()));
-        versions.add(
-            new Version(
-                side.author(),
-                shownText.substring(0, start) + side.text() + shownText.substring(end),
-                marks,
-                side,
-                start));
+        versions.addSide(
+            JoinedWords.addSpaces(stored, prefixLength > 0, suffixLength > 0), start, end);
       }
     }
-    versions.sort(
-        Comparator.comparing(Version::author, sites::compareIds).thenComparing(Version::text));
-    LongSet authors = LongOpenHashSet.toSet(versions.stream().mapToLong(Version::author));
-    group.stream()
-        .map(located -> located.item.content().winner())
-        .filter(winner -> winner != PackedIds.NONE)
-        .max( // An earlier winner may be hidden by now.
-            Comparator.comparing((Long id) -> !authors.contains(id.longValue()))
-                .thenComparing(sites::compareIds))
-        .map(
-            winner ->
-                UndoRecords.findShownAuthor(
-                    resolution.getFamily(group.getFirst().item.family()), winner, shownText))
-        .ifPresent(winner -> versions.addFirst(new Version(winner, shownText, shownMarks)));
-    Set<List<Object>> contents = new HashSet<>();
-    versions.removeIf(
-        version ->
-            !contents.add(
-                List.of(
-                    version.text(),
-                    identifyUnknownText(version),
-                    Marks.computeCoverage(comparesMarks ? version.marks() : List.of()))));
+    Optional<Version> shown =
+        group.stream()
+            .map(located -> located.item.content().winner())
+            .filter(winner -> winner != PackedIds.NONE)
+            .max( // An earlier winner may be hidden by now.
+                Comparator.comparing((Long id) -> !versions.hasAuthor(id))
+                    .thenComparing(sites::compareIds))
+            .map(
+                winner ->
+                    UndoRecords.findShownAuthor(
+                        resolution.getFamily(group.getFirst().item.family()), winner, shownText))
+            .map(winner -> new Version(winner, shownText, shownMarks));
     return new TextConflict(
         spans,
         group.stream().flatMap(located -> located.deletedSpans.stream()).distinct().toList(),
         shownText,
         comparesMarks ? shownMarks : null,
-        versions,
+        versions.listDistinct(shown.orElse(null)),
         group.stream().map(Located::item).toList());
-  }
-
-  /** Two incomplete sides can differ in the text that they lack. */
-  private List<Long> identifyUnknownText(Version version) {
-    HiddenSide side = version.hidden();
-    return side == null
-            || !side.isIncomplete()
-            || LegacyTextMerger.implementsRules(nodes.getRules())
-        ? List.of()
-        : List.of(side.author(), side.baseDelta());
   }
 
   /** See {@link JoinedWords#countCharacters}. */

@@ -1,6 +1,10 @@
 package keel.core.document;
 
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.Set;
 import keel.core.Mark;
 import keel.core.codec.NodeEncoder;
 import keel.core.state.Entry;
@@ -30,13 +34,23 @@ final class DecodedRecord {
   /** No thread reads it but to copy it. */
   private final Node node;
 
+  private final Set<Entry.TextSides> sideEntries =
+      Collections.newSetFromMap(new IdentityHashMap<>());
   private volatile byte @Nullable [] bytes;
 
-  /** Adds the symbols of the sides to {@code symbols}; {@link #encodeStub} adds all others. */
-  DecodedRecord(Node source, int elementCount, SymbolTable symbols) {
+  /**
+   * Adds the symbols of the sides to {@code symbols}, which has those of the {@code previous}
+   * record of the node; {@link #encodeStub} adds all others.
+   */
+  DecodedRecord(
+      Node source, int elementCount, SymbolTable symbols, @Nullable DecodedRecord previous) {
     this.elementCount = elementCount;
     node = copyStoredFields(source, source.getEntries());
-    for (Entry.TextSides entry : node.<Entry.TextSides>getList(EntryKind.TEXT_SIDE)) {
+    for (Entry.TextSides entry : source.<Entry.TextSides>getList(EntryKind.TEXT_SIDE)) {
+      sideEntries.add(entry);
+      if (previous != null && previous.sideEntries.contains(entry)) {
+        continue;
+      }
       for (HiddenSide side : entry.sides()) {
         for (Mark mark : side.marks()) {
           symbols.intern(mark.type());
@@ -67,14 +81,21 @@ final class DecodedRecord {
     return copyStoredFields(node, node.getEntries());
   }
 
-  /** Returns a valid record without the entries that only a text merge reads. */
+  /** Returns a valid record without the entries and contexts that only a text merge reads. */
   byte[] encodeStub(NodeEncoder encoder) {
     return encoder.encode(
         copyStoredFields(
             node,
             Arrays.stream(node.getEntries())
                 .filter(entry -> (entry.kind().getMask() & MERGE_KIND_MASK) == 0)
+                .map(DecodedRecord::removeHeadContext)
                 .toArray(Entry[]::new)));
+  }
+
+  private static Entry removeHeadContext(Entry entry) {
+    return entry instanceof Entry.TextHead head
+        ? new Entry.TextHead(head.id(), head.timestamp(), LongArrays.EMPTY_ARRAY)
+        : entry;
   }
 
   /** Every {@code encoder} gives the same bytes, as its table has all symbols of the node. */

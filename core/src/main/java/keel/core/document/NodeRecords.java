@@ -150,13 +150,13 @@ final class NodeRecords implements NodeBacking {
 
   @Override
   public void saveNode(Node node) {
-    decoded.remove(node.id);
+    DecodedRecord previous = decoded.remove(node.id);
     int elementCount = DecodedRecord.countElements(node);
     if (elementCount < DecodedRecord.MIN_ELEMENT_COUNT) {
       ByteWriter record = encoder.encodeToBuffer(node);
       changes.put(node.id, record.getArray(), record.size());
     } else {
-      saveDecoded(node.id, new DecodedRecord(node, elementCount, header.symbols));
+      saveDecoded(node.id, new DecodedRecord(node, elementCount, header.symbols, previous));
     }
     states.remove(node.id);
     if (!node.isListed) {

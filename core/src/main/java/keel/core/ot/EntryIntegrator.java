@@ -106,10 +106,7 @@ final class EntryIntegrator {
    * An id is a no-op if a concurrent edit has removed its entry.
    */
   Entry[] removeEntries(Node node, LongList entryIds) {
-    int[] indexes = new int[entryIds.size()];
-    for (int position = 0; position < indexes.length; position++) {
-      indexes[position] = order.findEntry(node, entryIds.getLong(position));
-    }
+    int[] indexes = order.findEntries(node, entryIds);
     if (indexes.length > 1) {
       Arrays.sort(indexes);
     }

@@ -2,15 +2,18 @@ package keel.core.paragraph;
 
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import keel.core.MergeRules;
 import keel.core.WorkScope;
@@ -43,6 +46,9 @@ final class FamilyVersions {
   /** One copy of the characters that one site typed. */
   private record Copy(int siteIndex, long id) {}
 
+  /** Equal for the tombstones that several authors have written for the same characters. */
+  private record RemovedRun(IntList key, int length, long copy) {}
+
   /** The heads that have seen any merge remove the content of {@code tombstone}. */
   private record Hiding(Entry.Tombstone tombstone, BitSet viewers) {}
 
@@ -62,6 +68,9 @@ final class FamilyVersions {
   private final Long2ObjectMap<Change> removalsByGap = new Long2ObjectOpenHashMap<>(0);
   private final Long2ObjectMap<List<Piece>> piecesByMember = new Long2ObjectOpenHashMap<>(2);
   private final Long2ObjectMap<List<Lifetime>> startsByMember = new Long2ObjectOpenHashMap<>(0);
+
+  /** Has each run whose pruned removals have been added. */
+  private final Map<RemovedRun, List<Entry.PrunedRange>> truncatedGapsByRun = new HashMap<>(0);
 
   /** By site, the highest id in the context of any gap. */
   private final Int2LongMap prunedIds = new Int2LongOpenHashMap(0);
@@ -296,9 +305,18 @@ final class FamilyVersions {
     if (!mayMeetGap(tombstone)) {
       return;
     }
+    Run run = tombstone.toRun();
+    if (!omitsUncertainText) { // The order of equal pieces can decide the id of a released side.
+      truncatedGapsByRun.clear();
+    }
     for (Entry.PrunedRange gap :
-        gapIndex.listOverlapping(tombstone.key(), tombstone.getLastKey())) {
-      addPrunedRemovals(tombstone, keyCount, gap);
+        truncatedGapsByRun.computeIfAbsent(
+            new RemovedRun(IntList.of(tombstone.key()), run.length(), tombstone.copy()),
+            _ -> addPrunedRemovals(tombstone, keyCount))) {
+      if (mayHaveDroppedSite(gap, PackedIds.getSiteIndex(tombstone.getInsertionId()))) {
+        Lifetime unknown = new Lifetime(gap.id(), Change.COMMON, getChange(tombstone.id()));
+        gaps.add(new Gap(run.key(), run.getKey(keyCount - 1), unknown, false));
+      }
     }
   }
 
@@ -316,26 +334,32 @@ final class FamilyVersions {
   /**
    * Another author, or a merge, may have removed the same copy, and that tombstone was pruned. A
    * head that has seen only a part of the gap's context may or may not have seen that removal, so
-   * its version has the gap instead of those characters.
+   * its version has the gap instead of those characters. Returns the truncated gaps that overlap
+   * {@code tombstone}.
    */
-  private void addPrunedRemovals(Entry.Tombstone tombstone, int keyCount, Entry.PrunedRange gap) {
-    Change pruned = removalsByGap.get(gap.id());
+  private List<Entry.PrunedRange> addPrunedRemovals(Entry.Tombstone tombstone, int keyCount) {
+    List<Entry.PrunedRange> overlapping =
+        gapIndex.listOverlapping(tombstone.key(), tombstone.getLastKey());
     Run run = tombstone.toRun();
-    for (int from = 0, to = 0; from < keyCount; from = ++to) {
-      while (to < keyCount && gap.covers(run.getKey(to), tombstone.copy(), sites)) {
-        to++;
-      }
-      if (from < to) {
-        addRemoval(tombstone, from, to, new Change(pruned.id(), pruned.seenBy(), false));
-        if (omitsUncertainText && !pruned.isCommon() && !tombstone.characters().isEmpty()) {
-          addRemoval(tombstone, from, to, Change.COMMON);
+    Set<IntList> uncertainRanges = new HashSet<>(0);
+    for (Entry.PrunedRange gap : overlapping) {
+      Change pruned = removalsByGap.get(gap.id());
+      for (int from = 0, to = 0; from < keyCount; from = ++to) {
+        while (to < keyCount && gap.covers(run.getKey(to), tombstone.copy(), sites)) {
+          to++;
+        }
+        if (from < to) {
+          addRemoval(tombstone, from, to, new Change(pruned.id(), pruned.seenBy(), false));
+          if (omitsUncertainText
+              && !pruned.isCommon()
+              && !tombstone.characters().isEmpty()
+              && uncertainRanges.add(IntList.of(from, to))) {
+            addRemoval(tombstone, from, to, Change.COMMON);
+          }
         }
       }
     }
-    if (mayHaveDroppedSite(gap, PackedIds.getSiteIndex(tombstone.getInsertionId()))) {
-      Lifetime unknown = new Lifetime(gap.id(), Change.COMMON, getChange(tombstone.id()));
-      gaps.add(new Gap(run.key(), run.getKey(keyCount - 1), unknown, false));
-    }
+    return overlapping.stream().filter(Entry.PrunedRange::isTruncated).toList();
   }
 
   private boolean mayHaveDroppedSite(Entry.PrunedRange gap, int site) {

@@ -11,8 +11,10 @@ import keel.core.MergeLimitException;
 import keel.core.MergeRules;
 import keel.core.WorkScope;
 import keel.core.state.Entry;
+import keel.core.state.EntryKind;
 import keel.core.state.Node;
 import keel.core.state.NodeSource;
+import keel.core.state.PackedIds;
 import keel.core.state.Run;
 import keel.core.state.SharedMerges;
 import keel.core.state.Text;
@@ -61,6 +63,13 @@ record HeadMerge(Patch patch, LongSet overriddenJoins, LongSet resumedJoins) {
 
   /** About 2 ms, in the units of {@link WorkScope#addMergeWork}. */
   private static final long MIN_SHARED_WORK = 100_000;
+
+  /** No merge reads these, so an edit may set a label or an attribute before its splice. */
+  private static final long UNREAD_KIND_MASK =
+      EntryKind.LABEL.getMask()
+          | EntryKind.ATTRIBUTE.getMask()
+          | EntryKind.RETRACTION.getMask()
+          | EntryKind.CROSSING_CONTEXT.getMask();
 
   /** {@code families} are in the order of their ids. */
   static HeadMerge of(NodeSource nodes, List<Node> families) {
@@ -131,10 +140,12 @@ record HeadMerge(Patch patch, LongSet overriddenJoins, LongSet resumedJoins) {
   private static LongList createFingerprint(Node node) {
     LongList values = LongArrayList.of(node.state.ordinal(), node.placement.id());
     values.add(node.isPinned ? 1 : 0);
-    values.add(node.getEffectiveEntries().length);
     for (Entry entry : node.getEffectiveEntries()) {
-      values.add(entry.id());
+      if ((entry.kind().getMask() & UNREAD_KIND_MASK) == 0) {
+        values.add(entry.id());
+      }
     }
+    values.add(PackedIds.NONE);
     for (Run run : node.text.getRuns()) {
       values.add((long) run.getSiteIndex() << Integer.SIZE | run.length());
       values.add((long) run.getOffset() << Integer.SIZE | run.copies().length);

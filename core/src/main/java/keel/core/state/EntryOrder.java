@@ -1,5 +1,8 @@
 package keel.core.state;
 
+import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 import java.util.Comparator;
 
@@ -9,6 +12,10 @@ import java.util.Comparator;
  */
 public record EntryOrder(SiteTable sites) implements Comparator<Entry> {
   private static final int MAX_SCANNED_COUNT = 128;
+  private static final int MIN_HASHED_COUNT = 8;
+
+  /** The entries that {@link #findEntry} reads for an id that a concurrent edit has removed. */
+  private static final int READS_PER_SEARCH = 128;
 
   @Override
   public int compare(Entry first, Entry second) {
@@ -60,6 +67,28 @@ public record EntryOrder(SiteTable sites) implements Comparator<Entry> {
       }
     }
     return -1;
+  }
+
+  /**
+   * Returns the result of {@link #findEntry} for each distinct one of {@code ids}, in any order.
+   */
+  public int[] findEntries(Node node, LongList ids) {
+    Entry[] entries = node.getEntries();
+    int[] indexes = new int[ids.size()];
+    if (ids.size() < MIN_HASHED_COUNT || (long) ids.size() * READS_PER_SEARCH < entries.length) {
+      for (int position = 0; position < indexes.length; position++) {
+        indexes[position] = findEntry(node, ids.getLong(position));
+      }
+      return indexes;
+    }
+    Arrays.fill(indexes, -1);
+    LongSet remaining = new LongOpenHashSet(ids);
+    for (int index = 0, count = 0; index < entries.length; index++) {
+      if (remaining.remove(Entry.getId(entries[index]))) {
+        indexes[count++] = index;
+      }
+    }
+    return indexes;
   }
 
   /** Compares by timestamp, site and counter: a strict order that extends causal order. */

@@ -4,10 +4,8 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntConsumer;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import keel.core.state.OrderKeys;
-import keel.core.state.PackedIds;
 import keel.core.state.Run;
 import keel.core.state.Text;
 import org.jspecify.annotations.Nullable;
@@ -37,17 +35,14 @@ public final class Cell {
   /** The lifetimes of the gaps in whose key range this cell lies. */
   public final List<Lifetime> gaps = new ArrayList<>(0);
 
-  private final List<Lifetime> copies;
-
-  /** Each hides a break while it exists. */
-  private final List<Lifetime> joins;
-
+  final CellHistory history;
   final boolean isCommon;
 
   /** The heads that have this cell, unless it is common. */
   private final BitSet holders;
 
-  private @Nullable List<Change> changes;
+  /** The heads that have one of {@code gaps}, which are complete before the merge reads them. */
+  private @Nullable BitSet gapHolders;
 
   /** Set for a break across which a stored merge or a resolution may have moved characters. */
   public boolean isInDisputedConflict;
@@ -59,25 +54,14 @@ public final class Cell {
   public boolean isShown;
   public boolean needsSpaceBefore;
 
-  public Cell(
-      Kind kind,
-      TextRange range,
-      Text text,
-      boolean isStored,
-      List<Lifetime> copies,
-      List<Lifetime> joins,
-      int headCount) {
+  Cell(Kind kind, TextRange range, Text text, boolean isStored, CellHistory history) {
     this.kind = kind;
     this.range = range;
     this.text = text;
     this.isStored = isStored;
-    this.copies = copies;
-    this.joins = joins;
-    isCommon = joins.isEmpty() && copies.contains(Lifetime.COMMON);
-    holders = isCommon ? new BitSet(0) : Lifetime.findHolders(copies, headCount);
-    if (!joins.isEmpty()) {
-      holders.andNot(Lifetime.findHolders(joins, headCount));
-    }
+    this.history = history;
+    isCommon = history.isCommon;
+    holders = history.holders;
   }
 
   /** Returns the characters of those {@code cells} that {@code branch} has. */
@@ -89,6 +73,17 @@ public final class Cell {
       }
     }
     return characters.toString();
+  }
+
+  /** Returns the histories of {@code cells}; that of consecutive cells only once. */
+  static List<CellHistory> listHistories(List<Cell> cells) {
+    List<CellHistory> histories = new ArrayList<>();
+    for (Cell cell : cells) {
+      if (histories.isEmpty() || !histories.getLast().equals(cell.history)) {
+        histories.add(cell.history);
+      }
+    }
+    return histories;
   }
 
   public static String renderShown(List<Cell> cells) {
@@ -146,52 +141,32 @@ public final class Cell {
 
   /** Returns whether {@code branch} may have unknown characters beside this cell. */
   public boolean isInGapOf(Branch branch) {
-    return Lifetime.hasCopy(gaps, change -> change.isSeenBy(branch.head()));
+    if (gapHolders == null) {
+      gapHolders = CopyIndex.of(gaps).findHolders(history.headCount);
+    }
+    return gapHolders.get(branch.head());
   }
 
   /** Returns whether the changes that both have seen give this cell, or a merge of each does. */
   public boolean isInBase(Branch first, Branch second) {
-    if (isCommon) {
-      return true;
-    }
-    if (copies.size() == 1 && joins.isEmpty()) { // Most cells; a ranking asks for each branch.
-      Change insertion = copies.getFirst().insertion();
-      Change removal = copies.getFirst().removal();
-      return first.hasSeen(insertion)
-          && second.hasSeen(insertion)
-          && (removal == null || !first.hasSeen(removal) || !second.hasSeen(removal));
-    }
-    Predicate<Change> isShared = change -> first.hasSeen(change) && second.hasSeen(change);
-    return existsForBoth(first, second)
-        || (wasRestoredIn(first, isShared) && wasRestoredIn(second, isShared));
+    return history.isInBase(first, second);
   }
 
   /** Returns whether the changes that both branches have seen give this cell. */
   public boolean existsForBoth(Branch first, Branch second) {
-    return isCommon || exists(change -> first.hasSeen(change) && second.hasSeen(change));
-  }
-
-  private boolean wasRestoredIn(Branch branch, Predicate<Change> isShared) {
-    for (Lifetime copy : copies) {
-      if (copy.isRestoredByMerge()
-          && branch.hasSeen(copy.insertion())
-          && !Lifetime.isRemoved(copy.copy(), copies, isShared)) {
-        return true;
-      }
-    }
-    return false;
+    return history.existsForBoth(first, second);
   }
 
   /** Returns the heads that have this cell, or had it until an author removed it. */
   public BitSet findPastHolders(int headCount) {
     BitSet heads = new BitSet(headCount);
     heads.set(0, isCommon ? headCount : 0);
-    for (Lifetime copy : copies) {
+    for (Lifetime copy : history.copies) {
       if (copy.removal() != null && !copy.removal().isCommon()) {
         heads.or(copy.removal().getViewers(headCount));
       }
     }
-    for (Change change : listChanges()) {
+    for (Change change : history.listChangeClasses()) {
       if (!change.isAuthored()) {
         heads.andNot(change.getViewers(headCount));
       }
@@ -202,8 +177,7 @@ public final class Cell {
 
   /** Returns false if a head has this cell as soon as it has seen its insertion. */
   public boolean hasRemoval() {
-    return !isCommon
-        && (!joins.isEmpty() || copies.stream().anyMatch(copy -> copy.removal() != null));
+    return history.hasRemoval;
   }
 
   /**
@@ -213,14 +187,7 @@ public final class Cell {
     return kind != Kind.BREAK
         && isIn(holder)
         && !isIn(other)
-        && listChanges().stream()
-            .anyMatch(
-                each ->
-                    each.isAuthored()
-                        && other.hasSeen(each)
-                        && !holder.hasSeen(each)
-                        && isLastingRemoval(each, other)
-                        && !revertsRestoration(each));
+        && history.hasLastingRemovalUnseenBy(other, holder);
   }
 
   /**
@@ -228,40 +195,13 @@ public final class Cell {
    * copy of {@code other}. That may be a redo after a restart, or a deletion.
    */
   boolean hasDisputedRestoration(Branch holder, Branch other) {
-    return copies.size() > 1
-        && !isInBase(holder, other)
+    return history.copies.size() > 1
         && isRemovedUnseen(holder, other)
+        && !isInBase(holder, other)
         && listChanges().stream().allMatch(Change::isAuthored)
-        && copies.stream()
+        && history.copies.stream()
             .filter(copy -> copy.removal() != null && !holder.hasSeen(copy.removal()))
             .noneMatch(copy -> holder.hasSeen(copy.insertion()));
-  }
-
-  /** Returns whether the first change of this cell by the author of {@code removal} restored it. */
-  private boolean revertsRestoration(Change removal) {
-    long firstId =
-        listChanges().stream()
-            .filter(
-                each ->
-                    each.isAuthored()
-                        && PackedIds.getSiteIndex(each.id())
-                            == PackedIds.getSiteIndex(removal.id()))
-            .mapToLong(Change::id)
-            .min()
-            .orElseThrow();
-    return copies.stream().anyMatch(copy -> copy.copy() == firstId);
-  }
-
-  /** Returns false if {@code change} inserts this cell, or {@code branch} has seen its undo. */
-  private boolean isLastingRemoval(Change change, Branch branch) {
-    return copies.stream()
-        .map(Lifetime::insertion)
-        .noneMatch(
-            insertion ->
-                insertion.isAuthored()
-                    && branch.hasSeen(insertion)
-                    && PackedIds.getSiteIndex(insertion.id()) == PackedIds.getSiteIndex(change.id())
-                    && insertion.id() >= change.id());
   }
 
   /** Returns whether {@code other} lacks this word of {@code holder} only by a stored merge. */
@@ -270,14 +210,13 @@ public final class Cell {
         && isIn(holder)
         && !isIn(other)
         && !isRemovedUnseen(holder, other)
-        && (isChangedByMergeIn(other)
-            || copies.stream().anyMatch(copy -> !copy.insertion().isAuthored()));
+        && (isChangedByMergeIn(other) || history.isInsertedByMerge);
   }
 
   /** Returns whether {@code branch} has seen two authors remove one copy of this cell. */
   public boolean hasEqualRemovalsIn(Branch branch) {
     List<Long> removed =
-        copies.stream()
+        history.copies.stream()
             .filter(
                 copy ->
                     copy.removal() != null
@@ -289,7 +228,7 @@ public final class Cell {
   }
 
   public boolean isChangedByMergeIn(Branch branch) {
-    return listChanges().stream().anyMatch(each -> !each.isAuthored() && branch.hasSeen(each));
+    return history.isChangedByMergeIn(branch);
   }
 
   /** Moves {@code wordHolders}, the heads whose nearest cell is a word part, past this cell. */
@@ -310,7 +249,7 @@ public final class Cell {
 
   /** Returns false if this cell is in no {@linkplain #isInBase base} of {@code branch}. */
   boolean hasInsertionSeenBy(Branch branch) {
-    for (Lifetime copy : copies) {
+    for (Lifetime copy : history.copies) {
       if (branch.hasSeen(copy.insertion())) {
         return true;
       }
@@ -333,7 +272,7 @@ public final class Cell {
 
   /** Returns whether one change decides which heads have this cell, and it is its insertion. */
   public boolean isPlainInsertion() {
-    return copies.size() == 1 && !hasRemoval();
+    return history.copies.size() == 1 && !hasRemoval();
   }
 
   /**
@@ -343,13 +282,12 @@ public final class Cell {
     return kind == Kind.WORD
         && isIn(holder)
         && isPlainInsertion()
-        && copies.getFirst().insertion().isAuthored()
-        && !other.hasSeen(copies.getFirst().insertion());
+        && history.copies.getFirst().insertion().isAuthored()
+        && !other.hasSeen(history.copies.getFirst().insertion());
   }
 
   public boolean isRemovedOrRestored() {
-    return hasRemoval()
-        || (!isCommon && copies.stream().anyMatch(copy -> copy.copy() != Run.ORIGINAL));
+    return history.isRemovedOrRestored;
   }
 
   public int countHolders(List<Branch> branches) {
@@ -373,20 +311,7 @@ public final class Cell {
 
   /** Returns the changes of this cell that some head has not seen. */
   public List<Change> listChanges() {
-    if (changes != null) {
-      return changes;
-    }
-    changes = new ArrayList<>(2);
-    for (List<Lifetime> lifetimes : List.of(copies, joins)) {
-      for (Lifetime lifetime : lifetimes) {
-        changes.add(lifetime.insertion());
-        if (lifetime.removal() != null) {
-          changes.add(lifetime.removal());
-        }
-      }
-    }
-    changes.removeIf(Change::isCommon);
-    return changes;
+    return history.listChanges();
   }
 
   public int[] getFirstKey() {
@@ -408,9 +333,5 @@ public final class Cell {
 
   public long getLastId() {
     return Run.getNewestId(getLastKey(), 1);
-  }
-
-  private boolean exists(Predicate<Change> isSeen) {
-    return Lifetime.hasCopy(copies, isSeen) && !Lifetime.hasCopy(joins, isSeen);
   }
 }

@@ -25,7 +25,14 @@ final class ChangeClasses {
   /** Returns any one change of each class in {@code cells}. */
   static List<Change> listClasses(List<Cell> cells) {
     ChangeClasses classes = new ChangeClasses((kept, _) -> kept);
-    cells.forEach(cell -> classes.addChanges(cell.listChanges()));
+    Cell.listHistories(cells).forEach(history -> classes.addChanges(history.listChangeClasses()));
+    return classes.listChanges();
+  }
+
+  /** Returns any one change of each class in {@code changes}. */
+  static List<Change> selectClasses(List<Change> changes) {
+    ChangeClasses classes = new ChangeClasses((kept, _) -> kept);
+    classes.addChanges(changes);
     return classes.listChanges();
   }
 

@@ -120,8 +120,8 @@ final class HunkMarks {
 
   private Int2ObjectMap<List<Change>> findFirstChanges() {
     Int2ObjectMap<List<Change>> bySite = new Int2ObjectOpenHashMap<>();
-    for (Cell cell : hunk) {
-      for (Change change : cell.listChanges()) {
+    for (CellHistory history : Cell.listHistories(hunk)) {
+      for (Change change : history.listChanges()) {
         if (change.isAuthored()) {
           addIfFirst(
               change,

@@ -233,7 +233,7 @@ final class SideBuilder {
     ChangeClasses latest =
         new ChangeClasses((kept, next) -> sites.compareIds(next.id(), kept.id()) > 0 ? next : kept);
     latest.addChanges(hunk.markChanges());
-    cells.forEach(cell -> latest.addChanges(cell.listChanges()));
+    Cell.listHistories(cells).forEach(history -> latest.addChanges(history.listChanges()));
     return latest.listChanges().stream()
         .map(change -> new RankedChange(change, change.countViewers(sideHeads)))
         .sorted(

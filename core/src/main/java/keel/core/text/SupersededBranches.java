@@ -21,6 +21,8 @@ final class SupersededBranches {
   private final List<Branch> branches;
   private final List<KnownChange> changes;
   private final BitSet remaining = new BitSet();
+  private final BitSet testedHeads = new BitSet();
+  private final BitSet intactHeads = new BitSet();
 
   private SupersededBranches(List<Cell> hunk, List<Branch> branches) {
     this.hunk = hunk;
@@ -51,8 +53,7 @@ final class SupersededBranches {
         hunk.stream().noneMatch(cell -> cell.isStoredBreak() || cell.kind == Cell.Kind.GAP);
     finder.removeBranches(
         finder.changes,
-        (branch, other) ->
-            areAllIntact || Cell.isIntact(hunk, other) || !Cell.isIntact(hunk, branch));
+        (branch, other) -> areAllIntact || finder.isIntact(other) || !finder.isIntact(branch));
     if (finder.remaining.cardinality() > 1) {
       finder.removeUnchangedBranches();
     }
@@ -80,15 +81,14 @@ final class SupersededBranches {
     removeBranches(
         insertions,
         (branch, other) ->
-            isBase(branch, other)
+            isIntact(other)
+                && isBase(branch, other)
                 && !hasDisputedRestoration(branch, other)
-                && Cell.isIntact(hunk, other)
                 && !(branch.hasSeenAllOf(other, authoredChanges) && hasHiddenWord(branch, other)));
     removeBranches(insertions, this::undoesHiddenSide);
     // The version only stores a merge of changes that the other's author has seen too. Two merges
     // that show different sides both remain, as each may have dropped the other's hidden side.
-    removeBranches(
-        authored, (branch, other) -> Cell.isIntact(hunk, other) && !hasHiddenWord(branch, other));
+    removeBranches(authored, (branch, other) -> isIntact(other) && !hasHiddenWord(branch, other));
   }
 
   /**
@@ -132,6 +132,14 @@ final class SupersededBranches {
     }
   }
 
+  private boolean isIntact(Branch branch) {
+    if (!testedHeads.get(branch.head())) {
+      testedHeads.set(branch.head());
+      intactHeads.set(branch.head(), Cell.isIntact(hunk, branch));
+    }
+    return intactHeads.get(branch.head());
+  }
+
   private static Change removeId(Change change) {
     return new Change(PackedIds.NONE, change.seenBy(), change.isAuthored());
   }
@@ -149,7 +157,8 @@ final class SupersededBranches {
    * Returns whether {@code branch} only takes back a replacement that a merge hid in {@code other}.
    */
   private boolean undoesHiddenSide(Branch branch, Branch other) {
-    return hunk.stream()
+    return isIntact(other)
+        && hunk.stream()
             .anyMatch(cell -> cell.isRemovedUnseen(branch, other) && !cell.isInBase(branch, other))
         && hunk.stream()
             .allMatch(
@@ -159,7 +168,6 @@ final class SupersededBranches {
                         || (cell.isIn(branch) == cell.isIn(other)
                             && cell.isChangedByMergeIn(other)))
         && !hasDisputedRestoration(branch, other)
-        && Cell.isIntact(hunk, other)
         && !hasHiddenWord(branch, other);
   }
 

@@ -9,6 +9,8 @@ import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
 import keel.core.Edit;
 import keel.core.Id;
+import keel.core.codec.Composer;
+import keel.core.codec.EncodedComposition;
 import keel.core.document.DocumentSnapshot;
 import keel.core.history.ChangeHistory;
 import keel.core.history.ChangeReader;
@@ -36,6 +38,11 @@ class ContendedCostTest {
         16, HEAD_RATIO, size -> editOffline(Shape.MARKED_TOKENS, size, 40), Read::readText),
     LINES_OF_MANY_HEADS(
         16, HEAD_RATIO, size -> editOffline(Shape.LOG_LINES, size, 4), Read::readText),
+    EQUAL_REMOVALS_OF_MANY_HEADS(
+        8,
+        HEAD_RATIO,
+        size -> new ContendedHistory(Shape.TOKENS, size, 1).addEqualRemovals(),
+        Read::readText),
     LINES_OF_LONG_BRANCHES(
         30, LINEAR_RATIO, size -> editOffline(Shape.LOG_LINES, 4, size), Read::readText),
     MEMORY_AREA_AFTER_JOINS(
@@ -143,6 +150,29 @@ class ContendedCostTest {
     long largeCount = WorkCounter.measureWork(EditPage.LAST_EDITS, 16).callCount();
 
     assertThat(largeCount).isLessThan(smallCount * 5 / 2);
+  }
+
+  /** Saves a text that has the sides of {@code authorCount} merges, after one more edit. */
+  enum RecordSave implements IntFunction<Runnable> {
+    AFTER_A_COMPOSITION;
+
+    @Override
+    public Runnable apply(int authorCount) {
+      Peer hub = new ContendedHistory(Shape.VALUE, authorCount, 1).addConcurrentRounds(2, 1).hub;
+      Peer reader = new Peer(Map.of(), 999);
+      reader.document.merge(Composer.composeEdits(hub.log));
+      hub.setAttribute("p", "status", "draft");
+      EncodedComposition next = Composer.composeEdits(List.of(hub.log.getLast()));
+      return () -> reader.document.merge(next);
+    }
+  }
+
+  @Test
+  void compositionReadsNoSideThatItLeavesUnchanged() throws ClassNotFoundException {
+    long smallCount = WorkCounter.measureWork(RecordSave.AFTER_A_COMPOSITION, 33).callCount();
+    long largeCount = WorkCounter.measureWork(RecordSave.AFTER_A_COMPOSITION, 132).callCount();
+
+    assertThat(largeCount).isLessThan(4 * smallCount);
   }
 
   @ParameterizedTest

@@ -82,6 +82,24 @@ final class ContendedHistory {
     return this;
   }
 
+  /**
+   * Each author removes the same words offline. Every other one removes so many more that they
+   * prune the tombstones of those, so each word has a tombstone or a gap of each author.
+   */
+  ContendedHistory addEqualRemovals() {
+    hub.spliceText("p", 0, 0, "a b ".repeat(200));
+    List<Edit> base = List.copyOf(hub.log);
+    for (int index = 0; index < authors.size(); index++) {
+      Peer author = authors.get(index);
+      author.receiveEdits(base);
+      for (int count = 0; count < (index % 2 == 0 ? 60 : 150); count++) {
+        author.spliceText("p", 2 * count, 2, "");
+      }
+      hub.receiveEdits(author.log);
+    }
+    return this;
+  }
+
   private void runActions(Peer author, List<Edit> base, int count) {
     author.receiveEdits(base);
     int firstIndex = author.log.size();

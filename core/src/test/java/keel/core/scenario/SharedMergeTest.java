@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import java.util.HashMap;
 import java.util.List;
 import keel.core.Edit;
+import keel.core.Id;
 import keel.core.MergeLimitException;
+import keel.core.Operation;
 import keel.core.ReadCancelledException;
 import keel.core.WorkScope;
 import keel.core.scenario.ContendedHistory.Shape;
@@ -51,6 +53,23 @@ class SharedMergeTest {
       plain.receiveEdits(List.of(edit));
       assertThat(sharing.describeState()).isEqualTo(plain.describeState());
     }
+  }
+
+  @Test
+  void editThatFirstSetsAnAttributeUsesTheMergeOfASnapshot() {
+    Peer hub = new ContendedHistory(Shape.TOKENS, 24, 1).addConcurrentRounds(1, 16).hub;
+    hub.restart();
+    Id id = hub.getId("p");
+    hub.document.createSnapshot().shareTextMerge(id);
+
+    WorkScope.callWithMergeLimit(
+        WORK_LIMIT,
+        () ->
+            hub.apply(
+                new Operation.SetAttribute(id, "status", "draft"),
+                new Operation.Splice(id, 0, 0, "New. ", null)));
+
+    assertThat(replayEdits(hub.log).describeState()).isEqualTo(hub.describeState());
   }
 
   @Test

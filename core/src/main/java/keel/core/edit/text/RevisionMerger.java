@@ -1,5 +1,7 @@
 package keel.core.edit.text;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -50,6 +52,7 @@ final class RevisionMerger implements Heads {
   private final SiteTable sites;
   private final TextMerger merger;
   private final Map<Long, FamilyMarks> marksByFamily = new HashMap<>(0);
+  private final Map<Long, LongSet> removedMarksByFamily = new HashMap<>(0);
   private long othersId;
   private long othersTimestamp;
   private final List<Fragment> fragments = new ArrayList<>();
@@ -90,14 +93,21 @@ final class RevisionMerger implements Heads {
   /** The marks that others removed with their characters return with those. */
   @Override
   public Change getChange(Node family, long id) {
-    return family.<Entry.MarkTombstone>getList(EntryKind.MARK_TOMBSTONE).stream()
-            .anyMatch(
-                each ->
-                    each.id() == id
-                        && (!Markups.isErasure(each)
-                            || Arrays.equals(each.markup().last(), TextRange.MIN_KEY)))
+    return removedMarksByFamily
+            .computeIfAbsent(family.id, _ -> collectRemovedMarks(family))
+            .contains(id)
         ? createChange(edit.isNew(id) ? CLIENT : OTHERS, id)
         : Change.COMMON;
+  }
+
+  private static LongSet collectRemovedMarks(Node family) {
+    LongSet ids = new LongOpenHashSet(0);
+    for (Entry.MarkTombstone each : family.<Entry.MarkTombstone>getList(EntryKind.MARK_TOMBSTONE)) {
+      if (!Markups.isErasure(each) || Arrays.equals(each.markup().last(), TextRange.MIN_KEY)) {
+        ids.add(each.id());
+      }
+    }
+    return ids;
   }
 
   @Override
