@@ -5,5 +5,6 @@
 - **Cause:** A release stores no statuses. They were derived with the lines of format 5, which have more inherited warnings, hull variants, and other words for a DITA key and around formats.
 - **Fix:** A release of earlier rules is read with the lines, words and obstacles of format 4 (`ManualTree.predatesFormatFive`). The draft keeps the new ones, so it asks for the new approvals.
   Comparing with the approved lines in the history was rejected, since a status must not depend on the history.
-- **Test:** `ControlUpgradeTest.releaseKeepsItsApprovalStatuses`, on manuals that 0.4.0 wrote.
-- **Cost:** Such a release also keeps an "Approved" that 0.4.0 printed wrongly. A section with a DocBook `textdata` file reference still reads as changed, since its line now prints that file's name.
+  A second tester found that a new template for tolerances did the same, so later entries of `elements.properties` have a prefix, and an earlier release ignores them.
+- **Test:** `ControlUpgradeTest.releaseKeepsItsApprovalStatuses`, on manuals that 0.4.0 wrote. `ProfileTest` fails on any change of the tables of format 4.
+- **Cost:** Such a release also keeps an "Approved" that 0.4.0 printed wrongly.

@@ -682,7 +682,7 @@ public final class Presenter {
   /** DITA discards the text of a content reference itself, which an author may yet have typed. */
   private Presentation.Generated generateReuseWords(Markup reference) {
     NodeView node = reference.holder();
-    String conditions = Wording.formatConditions(reference.type(), reference);
+    String conditions = Wording.formatConditions(tree, reference.type(), reference);
     if (findReusedNode(node) == null) {
       return new Presentation.Generated(
           conditions,

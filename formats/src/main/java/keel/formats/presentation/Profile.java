@@ -35,19 +35,25 @@ final class Profile {
   static final Set<String> NAMES = readNames("names");
 
   static final Set<String> TECHNICAL_ATTRIBUTES = readNames("technicalAttributes");
-  static final Set<String> VALUE_ATTRIBUTES = readNames("valueAttributes");
+  private static final Set<String> VALUE_ATTRIBUTES = readNames("valueAttributes");
+  private static final Set<String> FORMAT_FIVE_VALUE_ATTRIBUTES =
+      readNames("format5.valueAttributes");
 
   /** The word before the number of a titled block. */
   static final Map<String, String> CAPTION_WORDS = readGroup("captionWord.");
 
   static final Map<String, String> HEADINGS = readGroup("heading.");
-  static final Map<String, String> TEMPLATES = readGroup("template.");
+  static final Map<String, String> FORMAT_FOUR_TEMPLATES = readGroup("template.");
+  static final Map<String, String> TEMPLATES = new HashMap<>();
   static final Map<String, String> SEPARATORS = readGroup("separator.");
   static final Map<String, String> UNITS = readGroup("unit.");
   static final Map<String, String> STYLES = new HashMap<>();
 
   static {
-    ModuleCodes.TEMPLATES.forEach((type, code) -> TEMPLATES.put(type, "_" + code + "|_"));
+    ModuleCodes.TEMPLATES.forEach(
+        (type, code) -> FORMAT_FOUR_TEMPLATES.put(type, "_" + code + "|_"));
+    TEMPLATES.putAll(FORMAT_FOUR_TEMPLATES);
+    TEMPLATES.putAll(readGroup("format5.template."));
     readGroup("style.")
         .forEach(
             (style, types) -> Resources.parseNames(types).forEach(type -> STYLES.put(type, style)));
@@ -68,6 +74,12 @@ final class Profile {
     int colonIndex = type.indexOf(':');
     String localName = colonIndex < 0 ? "" : type.substring(colonIndex + 1);
     return "line".equals(STYLES.get(localName)) ? localName : type;
+  }
+
+  /** {@code name} is that of an attribute, or {@code type@attribute}. */
+  static boolean isValueAttribute(String name, ManualTree tree) {
+    return VALUE_ATTRIBUTES.contains(name)
+        || (FORMAT_FIVE_VALUE_ATTRIBUTES.contains(name) && !tree.predatesFormatFive());
   }
 
   private static Set<String> readNames(String key) {

@@ -82,7 +82,7 @@ public final class ReferencePresenter {
   Presentation.Generated generateWords(Markup element, boolean isContainer) {
     Presentation.Generated words =
         Wording.generateWords(
-            element, tree.getOrigin(element.holder()).getVocabularyOrDefault(), isContainer);
+            tree, element, tree.getOrigin(element.holder()).getVocabularyOrDefault(), isContainer);
     if (element.attributes().isEmpty()) {
       return words;
     }

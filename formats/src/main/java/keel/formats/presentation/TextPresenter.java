@@ -57,9 +57,10 @@ final class TextPresenter {
   }
 
   /** The element's own template is that of its target. A range within a text is not resolved. */
-  private static Presentation.Generated generateReuseWords(Markup reference) {
+  private Presentation.Generated generateReuseWords(Markup reference) {
     Presentation.Generated words =
         Wording.generateWords(
+            tree,
             new Markup("ph", reference.attributes(), reference.holder(), false),
             Vocabulary.DITA,
             false);
@@ -121,7 +122,10 @@ final class TextPresenter {
       note =
           content.appendGenerated(
               Wording.generateWords(
-                      new Markup(mark.type(), mark.attributes(), holder, false), vocabulary, false)
+                      tree,
+                      new Markup(mark.type(), mark.attributes(), holder, false),
+                      vocabulary,
+                      false)
                   .after());
       content = PresentedText.fromString(Wording.formatWords(mark.type()));
       if (isBreakInstruction(mark)) {

@@ -31,7 +31,7 @@ final class Wording {
 
   /** {@code isContainer} puts the attributes first, as the element's content may be long. */
   static Presentation.Generated generateWords(
-      Markup element, Vocabulary vocabulary, boolean isContainer) {
+      ManualTree tree, Markup element, Vocabulary vocabulary, boolean isContainer) {
     Map<String, String> unused = new TreeMap<>(element.attributes());
     boolean isDeleted =
         unused
@@ -39,7 +39,11 @@ final class Wording {
             .removeIf(entry -> Conditions.isDeletionFlag(entry.getKey(), entry.getValue()));
     String template =
         Objects.requireNonNullElse(
-            selectRule(Profile.TEMPLATES, Profile.getRuleName(element.type()), unused), "");
+            selectRule(
+                tree.predatesFormatFive() ? Profile.FORMAT_FOUR_TEMPLATES : Profile.TEMPLATES,
+                Profile.getRuleName(element.type()),
+                unused),
+            "");
     if (!PLACEHOLDER
         .matcher(template)
         .results()
@@ -50,7 +54,7 @@ final class Wording {
           .attributes()
           .forEach(
               (name, value) -> {
-                if (!Conditions.isDeletionFlag(name, value)) {
+                if (!Conditions.isDeletionFlag(name, value) && !tree.predatesFormatFive()) {
                   unused.put(name, value);
                 }
               });
@@ -69,7 +73,7 @@ final class Wording {
             after.append(' ').append(Profile.UNITS.getOrDefault(value, value)).append(' ');
           } else if (!value.isBlank()
               && (Conditions.isCondition(name, value)
-                  || carriesValue(vocabulary, element.type(), declaration, name))) {
+                  || carriesValue(tree, vocabulary, element.type(), declaration, name))) {
             values.add(formatWords(name) + ": " + value);
           }
         });
@@ -109,11 +113,11 @@ final class Wording {
   }
 
   /** Returns the words that the attributes of a content reference put before the reused content. */
-  static String formatConditions(String type, Markup reference) {
+  static String formatConditions(ManualTree tree, String type, Markup reference) {
     Map<String, String> attributes = new TreeMap<>(reference.attributes());
     attributes.values().removeIf("-dita-use-conref-target"::equals);
     return generateWords(
-            new Markup(type, attributes, reference.holder(), false), Vocabulary.DITA, true)
+            tree, new Markup(type, attributes, reference.holder(), false), Vocabulary.DITA, true)
         .before();
   }
 
@@ -154,7 +158,11 @@ final class Wording {
   }
 
   private static boolean carriesValue(
-      Vocabulary vocabulary, String type, @Nullable ElementType declaration, String name) {
+      ManualTree tree,
+      Vocabulary vocabulary,
+      String type,
+      @Nullable ElementType declaration,
+      String name) {
     // On an element of an unknown vocabulary, a name such as frame or class may be a value.
     boolean isUnknown =
         vocabulary == Vocabulary.GENERIC
@@ -169,8 +177,8 @@ final class Wording {
     }
     return declaration == null
         || !declaration.declaresAttribute(name)
-        || Profile.VALUE_ATTRIBUTES.contains(name)
-        || Profile.VALUE_ATTRIBUTES.contains(type + "@" + name);
+        || Profile.isValueAttribute(name, tree)
+        || Profile.isValueAttribute(type + "@" + name, tree);
   }
 
   /**

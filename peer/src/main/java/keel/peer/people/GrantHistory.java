@@ -53,13 +53,4 @@ final class GrantHistory {
   static boolean setsField(Statement grant, Field field) {
     return grant.getGrant().changedFields().contains(field);
   }
-
-  /** Returns the name that the latest rename up to {@code grants} has set. */
-  String resolveName(List<Statement> grants) {
-    List<Statement> latest = removeReplaced(grants);
-    List<Statement> renames =
-        latest.size() == 1 ? latest : listLatestChanges(listWithReplaced(latest), Field.NAME);
-    return (renames.isEmpty() ? latest : renames)
-        .stream().max(People.CHRONOLOGICAL_ORDER).orElseThrow().getGrant().name();
-  }
 }

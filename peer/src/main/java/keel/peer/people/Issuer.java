@@ -10,7 +10,6 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import keel.core.Id;
 import keel.core.InvalidOperationException;
 import keel.peer.access.AccessException;
@@ -129,6 +128,11 @@ public final class Issuer {
                 + person.name()
                 + " have no subtree in common; set a scope together with the role approver");
       }
+    }
+    if ((name != null || roles != null)
+        && person.disputedGrants().stream()
+            .anyMatch(each -> GrantHistory.setsField(each, Field.NAME))) {
+      fields.add(Field.NAME);
     }
     signGrant(person, newName, newRoles, newScope, fields);
     if (roles == null
@@ -300,9 +304,8 @@ public final class Issuer {
     return statement;
   }
 
-  private boolean hasPublisherGrant(Person person) {
-    return Stream.of(people.removeReplaced(person.listAllGrants()), person.roleGrants())
-        .flatMap(List::stream)
+  private static boolean hasPublisherGrant(Person person) {
+    return person.roleGrants().stream()
         .map(Statement::getGrant)
         .anyMatch(People::appointsPublisher);
   }

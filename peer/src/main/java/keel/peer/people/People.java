@@ -3,6 +3,7 @@ package keel.peer.people;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -181,10 +182,7 @@ public final class People {
             .allMatch(each -> !isByAdministrator(each) || appointsPublisher(each.getGrant()))) {
       roles.addAll(List.of(Role.READER, Role.PUBLISHER));
     }
-    String name =
-        current.isEmpty()
-            ? authentic.getLast().getGrant().name()
-            : grantHistory.resolveName(current);
+    String name = current.isEmpty() ? authentic.getLast().getGrant().name() : resolveName(current);
     Set<Id> scope = new TreeSet<>();
     scopeGrants.forEach(each -> scope.addAll(each.getGrant().scope()));
     return new Person(personId, name, roles, scope, current, disputed, roleGrants, scopeGrants);
@@ -194,10 +192,25 @@ public final class People {
     return grantHistory.removeReplaced(grants);
   }
 
-  /** Returns the latest of {@code grants}, and the latest changes of the roles and the scope. */
+  /** Returns the name of the latest rename among {@code grants} and the valid ones they replace. */
+  private String resolveName(List<Statement> grants) {
+    List<Statement> renames =
+        grantHistory.listLatestChanges(
+            grantHistory.listWithReplaced(grants).stream()
+                .filter(each -> grants.contains(each) || isValid(each))
+                .toList(),
+            Field.NAME);
+    return Collections.max(
+            renames.isEmpty() ? removeReplaced(grants) : renames, CHRONOLOGICAL_ORDER)
+        .getGrant()
+        .name();
+  }
+
+  /** Returns the latest of {@code grants}, and the latest changes of each field. */
   private List<Statement> listDecisiveGrants(List<Statement> grants) {
     return Stream.of(
             grantHistory.removeReplaced(grants),
+            grantHistory.listLatestChanges(grants, Field.NAME),
             grantHistory.listLatestChanges(grants, Field.ROLES),
             grantHistory.listLatestChanges(grants, Field.SCOPE))
         .flatMap(List::stream)
@@ -362,7 +375,7 @@ public final class People {
     }
     return statement.grantIds().isEmpty()
         ? issuer.name()
-        : grantHistory.resolveName(grantHistory.listGrants(statement.grantIds()));
+        : resolveName(grantHistory.listGrants(statement.grantIds()));
   }
 
   /**
@@ -519,7 +532,7 @@ public final class People {
     if (!statement.manualId().equals(manualId)
         || !listDependencyIds(statement).allMatch(id -> isAuthentic(statementsById.get(id)))
         || (statement.claim() instanceof Claim.Grant grant
-            && !areGrants(grant.replacedIds(), grant.personId(), _ -> true))) {
+            && !areGrants(grant.replacedIds(), grant.personId()))) {
       return false;
     }
     Statement signer = statementsById.get(statement.signerId());
@@ -543,7 +556,7 @@ public final class People {
                   && key.personId().equals(personId));
       case KEY ->
           !statement.grantIds().isEmpty()
-              && areGrants(statement.grantIds(), personId, _ -> true)
+              && areGrants(statement.grantIds(), personId)
               && (statement.claim() instanceof Claim.Decisions
                   ? hasNamedRole(statement, Role.APPROVER)
                       && !listNamedChanges(statement, Field.SCOPE).isEmpty()
@@ -561,21 +574,25 @@ public final class People {
     return switch (claim) {
       case Claim.Grant grant ->
           !appointsPublisher(grant)
-              && areGrants(grant.replacedIds(), grant.personId(), each -> !appointsPublisher(each));
+              && grantHistory
+                  .listLatestChanges(
+                      grantHistory.listWithReplaced(grantHistory.listGrants(grant.replacedIds())),
+                      Field.ROLES)
+                  .stream()
+                  .noneMatch(each -> appointsPublisher(each.getGrant()));
       case Claim.Credential credential -> credential.kind() == Claim.Credential.Kind.CODE;
       case Claim.Cancellation _, Claim.Personal _ -> true;
     };
   }
 
-  private boolean areGrants(Set<UUID> ids, String personId, Predicate<Claim.Grant> condition) {
+  private boolean areGrants(Set<UUID> ids, String personId) {
     return ids.stream()
         .map(statementsById::get)
         .allMatch(
             each ->
                 each != null
                     && each.claim() instanceof Claim.Grant grant
-                    && grant.personId().equals(personId)
-                    && condition.test(grant));
+                    && grant.personId().equals(personId));
   }
 
   private boolean computeValidity(Statement statement, int depth) {

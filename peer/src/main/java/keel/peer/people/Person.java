@@ -12,8 +12,8 @@ import keel.core.Id;
  * A person and their present roles.
  *
  * @param scope the subtrees that {@code scopeGrants} name; empty for the whole manual
- * @param grants the valid grants that no valid one replaces, and the latest valid changes of the
- *     roles and of the scope
+ * @param grants the valid grants that no valid one replaces, and the latest valid changes of each
+ *     field
  * @param disputedGrants likewise the invalid ones; they remove roles and subtrees, but add none
  * @param roleGrants those of both that decide the roles; several are concurrent or disputed
  * @param scopeGrants those of both that decide the scope

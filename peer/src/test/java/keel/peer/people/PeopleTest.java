@@ -392,10 +392,34 @@ class PeopleTest {
   void publisherManagesAFormerPublisher() throws Exception {
     var publisher = site.enrolKey(site.addPerson(null, "Ada", PUBLISHER));
     site.addPerson(null, "Ben", PUBLISHER);
+    Issuer renaming = site.createIssuer(null);
+    renaming.replaceGrant(site.getPerson("Ben").id(), "Benjamin", null, null, Set::of);
     site.setRoles(null, "Ben", Set.of(Role.READER));
-    site.setRoles(publisher, "Ben", AUTHOR);
+    site.addAll(renaming.listStatements()).setRoles(publisher, "Benjamin", AUTHOR);
 
-    assertThat(site.getPerson("Ben").roles()).isEqualTo(AUTHOR);
+    assertThat(site.getPerson("Benjamin").roles()).isEqualTo(AUTHOR);
+  }
+
+  @Test
+  void invalidRenameHasNoEffectThroughALaterChangeOfRoles() throws Exception {
+    var publisher = site.enrolKey(site.addPerson(null, "Eve", PUBLISHER));
+    var key = site.enrolKey(site.addPerson(null, "Di", AUTHOR));
+    String personId = site.getPerson("Di").id();
+    Site offline = site.createCopy();
+    site.setRoles(null, "Eve", AUTHOR);
+    Issuer disputed = offline.createIssuer(publisher);
+    disputed.replaceGrant(personId, "Di Invalid", null, null, Set::of);
+    offline.addAll(disputed.listStatements()).setRoles(null, "Di Invalid", Set.of(Role.APPROVER));
+    site.addAll(offline.statements);
+    Statement approval =
+        new PersonalSigner(site.people, site.getPerson("Di"), key.credential(), key.key())
+            .signClaim(new Claim.Decisions(""));
+
+    assertThat(site.people.isValid(approval)).isTrue();
+    assertThat(site.people.getIssuerName(approval)).isEqualTo("Di");
+    assertThat(site.getPerson("Di").disputedGrants()).hasSize(1);
+    site.setRoles(null, "Di", Set.of(Role.APPROVER));
+    assertThat(site.getPerson("Di").disputedGrants()).isEmpty();
   }
 
   @Test
