@@ -82,6 +82,14 @@ and peers merged many edits twice, since each source cuts them differently. Five
 | **Half an allowance longer** | 215 to 447 | 7.6 to 9.2 |
 | A whole one | 181 to 473 | 8.3 to 12.7 |
 
+## One slow machine among fast ones
+
+In a fault run on 1,000 peers at 100 and 300 edits a second, with all of the above, 99% of the peers had merged everything 9.8 s after the heal, and half after 3.8 s. The last needed 14.8 s, which fails P2.
+The last five were on one machine, whose peers stalled seven times as long as those of any other. One of them accepted about 30 links in 10 s, probably because idle peers, which have no allowance, took it for missing.
+
+Each peer now reports its busy neighbours as reachable. With 10 such peers among 100, their new links in 40 virtual seconds fell from a mean of 87 (13 to 235) to 39 (11 to 92), over 12 seeds.
+Some bursts remain, and their cause is not known.
+
 ## Costs for each gap
 
 A source compares each gap of a request for history with each of its own, on its event loop. A request now names at most 64 consecutive gaps, from a random start.

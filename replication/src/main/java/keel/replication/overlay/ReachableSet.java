@@ -139,7 +139,17 @@ public final class ReachableSet {
     long now = context.getMillis();
     int zoneId = tree.getPlacement().zoneId();
     int deviceId = context.replica.getDeviceId();
-    int[] keys = zoneId == 0 ? new int[] {deviceId} : new int[] {-zoneId, deviceId};
+    IntArrayList directKeys = zoneId == 0 ? IntArrayList.of() : IntArrayList.of(-zoneId);
+    directKeys.add(deviceId);
+    for (Connection neighbor : context.neighbors) {
+      // A busy peer reports to a new parent late, and every other peer would dial it meanwhile.
+      if (neighbor.remote.allowanceMillis() > 0
+          && neighbor.sighting != null
+          && !neighbor.isSuspect()) {
+        directKeys.add(neighbor.sighting.deviceId());
+      }
+    }
+    int[] keys = directKeys.toIntArray();
     ownKeys = Arrays.equals(keys, ownKeys) ? ownKeys : keys;
     List<int[]> parts = new ArrayList<>(List.of(ownKeys));
     reportsByLink.forEach(

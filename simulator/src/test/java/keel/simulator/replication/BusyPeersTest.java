@@ -3,6 +3,7 @@ package keel.simulator.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.LongStream;
 import keel.core.Difference;
 import keel.core.EditRange;
 import keel.core.Id;
@@ -74,6 +75,35 @@ class BusyPeersTest {
     runLoadWithStalls(sites, 0, 6, 1500);
 
     assertThat(peers.stream().mapToInt(peer -> peer.adoptionCount).sum()).isLessThan(peers.size());
+  }
+
+  @Test
+  void idlePeersDoNotAllDialTheBusyOnes() {
+    // The links that peers add at random are about 15 for each seed.
+    assertThat(LongStream.rangeClosed(1, 6).map(BusyPeersTest::countLinksOfBusyPeers).sum())
+        .isLessThan(6 * 75);
+  }
+
+  /** Returns the new links, in 40 s, of ten peers that stall for up to 3.5 s at a time. */
+  private static long countLinksOfBusyPeers(long seed) {
+    SimulatedCluster cluster = new SimulatedCluster(seed, 100);
+    List<SimulatedPeer> busyPeers = cluster.peers.subList(90, 100);
+    int[] freeMillis = new int[busyPeers.size()];
+    for (int millis = 0; millis < 50_000; millis += 100) {
+      for (int index = 0; index < busyPeers.size(); index++) {
+        if (millis >= freeMillis[index]) {
+          int stallMillis = cluster.network.random.nextInt(3500);
+          busyPeers.get(index).consumeCpuTime(1000L * stallMillis);
+          freeMillis[index] = millis + stallMillis + 100;
+        }
+      }
+      if (millis == 10_000) {
+        busyPeers.forEach(peer -> peer.helloCount = 0);
+      }
+      cluster.network.runFor(100);
+    }
+
+    return busyPeers.stream().mapToInt(peer -> peer.helloCount).sum();
   }
 
   @ParameterizedTest

@@ -32,6 +32,7 @@ final class SimulatedPeer extends SimulatedProcess implements AddressStore, Repl
   final FakeReplica replica;
   final Replicator replicator;
   int connectCount;
+  int helloCount;
 
   /** The requests for state that have reached other peers. */
   int stateRequestCount;
@@ -128,6 +129,7 @@ final class SimulatedPeer extends SimulatedProcess implements AddressStore, Repl
       var _ = request.readVarint();
       peer.stateRequestCount += request.readByte() == TransferKind.STATE.ordinal() ? 1 : 0;
     }
+    helloCount += type == MessageType.HELLO ? 1 : 0;
     if (type == MessageType.HEARTBEAT) {
       recordRole(link, new ByteReader(frame, 1, frame.length));
     }
