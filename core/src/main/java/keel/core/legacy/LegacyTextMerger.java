@@ -18,7 +18,7 @@ public final class LegacyTextMerger extends TextMerger {
   private final MergeRules rules;
 
   public LegacyTextMerger(Heads heads, SiteTable sites, MergeRules rules) {
-    super(heads, sites);
+    super(heads, sites, rules);
     this.heads = heads;
     this.sites = sites;
     this.rules = rules;

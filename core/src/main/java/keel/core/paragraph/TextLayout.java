@@ -52,7 +52,7 @@ final class TextLayout {
     merger =
         LegacyTextMerger.implementsRules(nodes.getRules())
             ? new LegacyTextMerger(heads, nodes.sites, nodes.getRules())
-            : new TextMerger(heads, nodes.sites);
+            : new TextMerger(heads, nodes.sites, nodes.getRules());
     for (Node family : families) {
       FamilyVersions versions = new FamilyVersions(nodes, family, heads);
       TextSlice.listMembers(family).forEach(member -> familiesByMember.put(member, versions));

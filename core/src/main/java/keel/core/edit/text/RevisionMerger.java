@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import keel.core.MergeRules;
 import keel.core.edit.context.EditContext;
 import keel.core.edit.context.Revision;
 import keel.core.paragraph.NodeText;
@@ -60,7 +61,7 @@ final class RevisionMerger implements Heads {
   RevisionMerger(EditContext edit, Revision revision) {
     this.edit = edit;
     sites = edit.sites;
-    merger = new TextMerger(this, sites);
+    merger = new TextMerger(this, sites, MergeRules.CURRENT);
     othersId = revision.node();
     for (Revision.Part part : revision.parts()) {
       for (Entry.TextHead head : edit.texts.listFormerHeads(part.family())) {
