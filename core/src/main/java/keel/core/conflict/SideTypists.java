@@ -1,6 +1,9 @@
 package keel.core.conflict;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import keel.core.Conflict;
 import keel.core.state.Entry;
@@ -9,13 +12,18 @@ import keel.core.state.EntryKind;
 import keel.core.state.EntryOrder;
 import keel.core.state.Node;
 import keel.core.state.NodeSource;
+import keel.core.state.OrderKeys;
 import keel.core.state.PackedIds;
 import keel.core.state.Run;
 import keel.core.state.SiteTable;
 import keel.core.state.Text;
+import keel.core.text.TextRange;
 
 /** Credits the shown side of a text conflict to the latest author whose change it still has. */
 public final class SideTypists {
+  /** A contended range has a winner for each stored merge, but lists only one of them. */
+  private static final int MAX_WINNER_COUNT = 2;
+
   private SideTypists() {}
 
   /** {@code family} is that of the node which lists {@code conflict}; it is not read again. */
@@ -72,6 +80,47 @@ public final class SideTypists {
         .mapToLong(SideTypist::id)
         .findFirst()
         .orElse(entry.winner());
+  }
+
+  /**
+   * Returns, for each group of overlapping {@code entries}, the winners that its conflict would
+   * list first: those without a hidden side, by descending id.
+   */
+  public static LongSet selectShownWinners(
+      Node family, List<Entry.TextSides> entries, SiteTable sites) {
+    List<Entry.TextSides> sorted = new ArrayList<>(entries);
+    sorted.sort((a, b) -> OrderKeys.compare(a.lower(), b.lower(), sites));
+    LongSet selected = new LongOpenHashSet();
+    for (int start = 0, end; start < sorted.size(); start = end) {
+      int[] upper = sorted.get(start).lower();
+      end = start;
+      do {
+        Entry.TextSides entry = sorted.get(end++);
+        int[] own = entry.upperFamily() == family.id ? entry.upper() : TextRange.MAX_KEY;
+        upper = OrderKeys.compare(upper, own, sites) < 0 ? own : upper;
+      } while (end < sorted.size() && OrderKeys.compare(sorted.get(end).lower(), upper, sites) < 0);
+      selected.addAll(selectWinners(sorted.subList(start, end), sites));
+    }
+    return selected;
+  }
+
+  private static LongSet selectWinners(List<Entry.TextSides> group, SiteTable sites) {
+    LongSet winners = LongOpenHashSet.toSet(group.stream().mapToLong(Entry.TextSides::winner));
+    if (winners.size() <= MAX_WINNER_COUNT) {
+      return winners;
+    }
+    LongSet unhidden = new LongOpenHashSet(winners);
+    group.forEach(entry -> entry.sides().forEach(side -> unhidden.remove(side.author())));
+    return LongOpenHashSet.toSet(
+        winners
+            .longStream()
+            .boxed()
+            .sorted(
+                Comparator.comparing((Long id) -> unhidden.contains(id.longValue()))
+                    .thenComparing(sites::compareIds)
+                    .reversed())
+            .limit(MAX_WINNER_COUNT)
+            .mapToLong(Long::longValue));
   }
 
   /** Returns the latest first. */

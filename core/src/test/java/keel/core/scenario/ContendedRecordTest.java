@@ -65,6 +65,24 @@ class ContendedRecordTest {
         .hasSizeBetween(1, 12);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {6, 24})
+  void typistIsCreditedWithoutAnEntryForEachMerge(int roundCount) {
+    Peer hub = new ContendedHistory(Shape.VALUE, 3, 1).addConcurrentRounds(roundCount, 1).hub;
+    hub.spliceText("p", 0, 0, "Note. ");
+
+    Id edit = hub.spliceText("p", hub.getText("p").indexOf(" Nm"), 0, "0");
+
+    List<Entry.SideTypist> typists =
+        hub.document.lookUp(hub.getId("p")).getList(EntryKind.SIDE_TYPIST);
+    assertThat(typists)
+        .filteredOn(
+            typist -> hub.document.getNodes().sites.unpack(typist.id()).site() == edit.site())
+        .hasSizeBetween(1, 4);
+    assertThat(hub.document.listConflicts().getFirst().sides().getFirst().entry().site())
+        .isEqualTo(edit.site());
+  }
+
   /** The second author names other sites earlier in the edit. */
   @Test
   void concurrentHeadsHaveTheSameBytesForTheSameContext() {

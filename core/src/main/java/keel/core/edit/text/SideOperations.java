@@ -109,12 +109,16 @@ public final class SideOperations {
       return;
     }
     TextRange keys = new TextRange(family, range.first(), range.last());
-    LongSet winners = new LongOpenHashSet();
-    for (Entry.TextSides entry : family.<Entry.TextSides>getList(EntryKind.TEXT_SIDE)) {
-      if (!entry.isClosed()
-          && entry.winner() != PackedIds.NONE
-          && TextConflicts.touches(new Patch.Item<>(family.id, entry), keys, edit.sites)
-          && winners.add(entry.winner())
+    List<Entry.TextSides> touched =
+        family.<Entry.TextSides>getList(EntryKind.TEXT_SIDE).stream()
+            .filter(entry -> !entry.isClosed() && entry.winner() != PackedIds.NONE)
+            .filter(
+                entry ->
+                    TextConflicts.touches(new Patch.Item<>(family.id, entry), keys, edit.sites))
+            .toList();
+    LongSet winners = SideTypists.selectShownWinners(family, touched, edit.sites);
+    for (Entry.TextSides entry : touched) {
+      if (winners.remove(entry.winner())
           && !edit.requestingAuthor.test(SideTypists.findAuthor(family, entry, edit.sites))) {
         pruneTypists(family, entry.winner());
         edit.insertEntry(
