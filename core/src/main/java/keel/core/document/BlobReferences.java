@@ -36,7 +36,7 @@ public final class BlobReferences implements NodeStore.RecordVisitor {
     Set<String> hashes = new HashSet<>();
 
     BlobReferences scan = new BlobReferences();
-    snapshot.records.forEachLiveRecord(scan);
+    snapshot.records.forEachLiveRecord(scan, /* allowsStubs= */ true);
     for (long id : scan.candidateIds.toLongArray()) {
       Node node = snapshot.getNodes().findVisibleOrPinnedNode(id);
       for (Entry entry : node == null ? new Entry[0] : node.getEffectiveEntries()) {

@@ -476,7 +476,7 @@ public final class DocumentSnapshot extends StateView {
 
   private NodeRecord createRecord(long id, boolean isCycleNode) {
     byte[] bytes = Objects.requireNonNull(records.findRecord(id));
-    Node node = records.decodeNode(id, bytes);
+    Node node = records.decodeCurrentNode(id, bytes);
     return new NodeRecord(
         id,
         bytes,

@@ -236,6 +236,11 @@ final class NodeRecords implements NodeBacking {
     return decoder.decode(id, record);
   }
 
+  /** As {@link #decodeNode} for the present record of {@code id}, which may be kept decoded. */
+  Node decodeCurrentNode(long id, byte[] record) {
+    return decoded.containsKey(id) ? Objects.requireNonNull(loadNode(id)) : decodeNode(id, record);
+  }
+
   void forEachArchivedRecord(NodeStore.RecordVisitor visitor) {
     store.forEachArchivedRecord(visitor);
   }
@@ -245,10 +250,15 @@ final class NodeRecords implements NodeBacking {
    * The state in a record may be outdated.
    */
   void forEachLiveRecord(NodeStore.RecordVisitor visitor) {
+    forEachLiveRecord(visitor, /* allowsStubs= */ false);
+  }
+
+  /** With {@code allowsStubs}, a record may lack the entries that only a text merge reads. */
+  void forEachLiveRecord(NodeStore.RecordVisitor visitor, boolean allowsStubs) {
     store.forEachLiveRecord(visitor);
     changes.forEach(
         (id, changed) -> {
-          byte[] record = replaceStub(id, changed);
+          byte[] record = allowsStubs ? changed : replaceStub(id, changed);
           visitor.visitRecord(id, record, 0, record.length);
         });
     states.forEachId(
@@ -289,10 +299,7 @@ final class NodeRecords implements NodeBacking {
         (id, record) -> {
           if ((mask & (RecordIndex.MAY_HAVE_CONFLICT | RecordIndex.ANNOTATED)) != 0
               || !NodeDecoder.isLive(record)) {
-            Node node =
-                decoded.containsKey(id)
-                    ? Objects.requireNonNull(loadNode(id))
-                    : decodeNode(id, record);
+            Node node = decodeCurrentNode(id, record);
             int flags = RecordIndex.getFlags(node, header.sites, mask);
             if (flags != 0
                 && (family == NodeStore.ANY_VALUE || family == node.placement.family())) {

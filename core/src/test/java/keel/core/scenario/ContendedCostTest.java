@@ -11,6 +11,7 @@ import keel.core.Edit;
 import keel.core.Id;
 import keel.core.codec.Composer;
 import keel.core.codec.EncodedComposition;
+import keel.core.document.BlobReferences;
 import keel.core.document.DocumentSnapshot;
 import keel.core.history.ChangeHistory;
 import keel.core.history.ChangeReader;
@@ -152,7 +153,10 @@ class ContendedCostTest {
     assertThat(largeCount).isLessThan(smallCount * 5 / 2);
   }
 
-  /** Saves a text that has the sides of {@code authorCount} merges, after one more edit. */
+  /**
+   * Saves a text that has the sides of {@code authorCount} merges, after one more edit, and scans
+   * it for pictures.
+   */
   enum RecordSave implements IntFunction<Runnable> {
     AFTER_A_COMPOSITION;
 
@@ -163,7 +167,10 @@ class ContendedCostTest {
       reader.document.merge(Composer.composeEdits(hub.log));
       hub.setAttribute("p", "status", "draft");
       EncodedComposition next = Composer.composeEdits(List.of(hub.log.getLast()));
-      return () -> reader.document.merge(next);
+      return () -> {
+        reader.document.merge(next);
+        assertThat(BlobReferences.findHashes(reader.document.createSnapshot())).isEmpty();
+      };
     }
   }
 
