@@ -75,4 +75,4 @@ A history page estimated its cost from its latest versions, which were the cheap
 - A merge of 2,400 cells and 12 heads took about 150 ms before the last change, and counts as 40 ms of work, so the event loop keeps some merges of well over 100 ms.
   Its profile is flat. The sides of that conflict still take 2 s, or 4 to 5 in a new process: half of it replays the marks of each side with a number.
 - A text that changes during three merges on a worker is still merged on the event loop. Deferring its remote edits meanwhile, as a burst of typing does,
-  would end that, but adds lag, and so heads. It was not built.
+  would end that, but adds lag, and so heads. [A later change](contended-merge-costs.md#a-text-that-keeps-changing) does so only for such a request.

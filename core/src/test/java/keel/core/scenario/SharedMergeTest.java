@@ -13,6 +13,7 @@ import keel.core.Operation;
 import keel.core.ReadCancelledException;
 import keel.core.WorkScope;
 import keel.core.scenario.ContendedHistory.Shape;
+import keel.testing.ExpectedToFail;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -70,6 +71,26 @@ class SharedMergeTest {
                 new Operation.Splice(id, 0, 0, "New. ", null)));
 
     assertThat(replayEdits(hub.log).describeState()).isEqualTo(hub.describeState());
+  }
+
+  /** No worker can do this merge, which reads the tentative state of its edit. */
+  @Test
+  @ExpectedToFail(symptom = "node=null exceeds the work limit")
+  void spliceAgainstAnOldRevisionMergesOnlyItsSentence() {
+    Peer peer = new Peer(new HashMap<>(), 0);
+    String sentence = "Close the valve to 50 Nm. ";
+    peer.insertNode(null, 0, "R(p'" + sentence.repeat(200) + "')");
+    String revision = peer.getRevision("p");
+    int offset = sentence.indexOf("50");
+    for (int index = 1; index < 200; index++) {
+      peer.spliceText("p", index * sentence.length() + offset, 2, "60");
+    }
+
+    WorkScope.callWithMergeLimit(
+        10 * WORK_LIMIT,
+        () -> peer.apply(new Operation.Splice(peer.getId("p"), offset, 2, "70", revision)));
+
+    assertThat(peer.getText("p")).startsWith("Close the valve to 70 Nm. Close the valve to 60 Nm.");
   }
 
   @Test
