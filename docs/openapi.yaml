@@ -215,8 +215,9 @@ paths:
       summary: The versions of a node, newest first
       description: >-
         `deleted` tells whether the node itself, not an ancestor, was deleted. Concurrent edits are in the order in
-        which this peer stored them. `complete` is false while this peer lacks an edit of the node. The items are then
-        only its versions from before the first gap in the history, which can be read but not restored.
+        which this peer stored them. `complete` is false while this peer lacks an edit of the node, or of one that it was
+        split from or joined with. Later versions, including the present one, may then be missing, and the items can be
+        read but not restored.
       parameters:
         - { $ref: "#/components/parameters/Id" }
         - { $ref: "#/components/parameters/Cursor" }
@@ -613,7 +614,8 @@ paths:
       operationId: listDevices
       summary: The devices that have joined the manual
       description: >-
-        Times are ISO 8601. `firstSeen` is by this peer's clock, and `lastSeen` can lag by some minutes.
+        Times are ISO 8601. `firstSeen` is by this peer's clock, and `lastSeen` can lag by some minutes. It is the epoch
+        (`1970-01-01T00:00:00Z`) for a device that is known only from an exchange file that was not merged.
       responses:
         "200":
           description: Success
@@ -1866,7 +1868,7 @@ components:
         deviceId: { type: integer }
         address: { type: string, description: "Empty, with `deviceId` 0, for a device that is known only from its exchange files" }
         connected: { type: boolean }
-        lastSeenMillis: { type: integer }
+        lastSeenMillis: { type: integer, description: 0 if it has never been seen }
         missingIdCount: { type: integer }
         needsUpgrade: { type: boolean }
     Site:

@@ -40,6 +40,7 @@ function usePolledQuery<Value>(
 
 function DeviceRow(props: { device: Device; isConnected: boolean; children?: ComponentChildren }) {
   const { id, name, status, lastSeen } = props.device;
+  const seenMillis = Date.parse(lastSeen);
   return (
     <li>
       <Icon name="computer" />
@@ -48,7 +49,8 @@ function DeviceRow(props: { device: Device; isConnected: boolean; children?: Com
         {props.children && <div>{props.children}</div>}
         <div class="detail">
           <code title={id}>{id.slice(0, SHORT_ID_LENGTH)}</code>
-          {!props.isConnected && ` · Last seen ${formatTime(Date.parse(lastSeen))}`}
+          {!props.isConnected &&
+            (seenMillis > 0 ? ` · Last seen ${formatTime(seenMillis)}` : " · Never seen")}
         </div>
       </div>
       {status === "self" ? (

@@ -106,7 +106,10 @@ function Timeline({ workspace, node }: { workspace: Workspace; node: NodeId }) {
       )}
       <QueryStatus result={result} />
       {!page.complete && (
-        <p class="detail">Older edits are still being downloaded to this computer.</p>
+        <p class="card">
+          This list may lack the latest versions, since some edits have not reached this computer.
+          No version can be restored until they arrive.
+        </p>
       )}
       <ol class="timeline">
         {items.map((item, index) => {
@@ -140,7 +143,7 @@ function Timeline({ workspace, node }: { workspace: Workspace; node: NodeId }) {
                     This text was in another item; show its history
                   </button>
                 )}
-                {hasOtherContent && !item.otherNode && (
+                {page.complete && hasOtherContent && !item.otherNode && (
                   <ActionButton
                     workspace={workspace}
                     action={(base) => workspace.revertNode(base, node, item.edit)}
@@ -148,7 +151,7 @@ function Timeline({ workspace, node }: { workspace: Workspace; node: NodeId }) {
                     Restore this version
                   </ActionButton>
                 )}
-                {isPlacement && item.parent !== current.parent && (
+                {page.complete && isPlacement && item.parent !== current.parent && (
                   <ActionButton workspace={workspace} action={(base) => moveBack(base, item)}>
                     Move it back here
                   </ActionButton>

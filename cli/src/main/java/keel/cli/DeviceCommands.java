@@ -180,11 +180,12 @@ final class DeviceCommands {
     }
     DateTimeFormatter timeFormat =
         DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm").withZone(ZoneId.systemDefault());
+    Instant lastSeen = Instant.parse(fields.get("lastSeen"));
     return ROW_FORMAT.formatted(
         fields.get("id"),
         group.equals("devices") ? fields.get("status") : group,
         timeFormat.format(Instant.parse(fields.get("firstSeen"))),
-        timeFormat.format(Instant.parse(fields.get("lastSeen"))),
+        lastSeen.isAfter(Instant.EPOCH) ? timeFormat.format(lastSeen) : "never",
         fields.get("name"));
   }
 }

@@ -35,11 +35,9 @@ final class DeviceTable {
   }
 
   String formatRow(String device, boolean isConnected, String columnValue) {
-    String lastSeen =
-        isConnected
-            ? "connected"
-            : formatAge(
-                nowMillis - Instant.parse(reply.getText(device + "/lastSeen")).toEpochMilli());
+    long seenMillis = Instant.parse(reply.getText(device + "/lastSeen")).toEpochMilli();
+    String age = seenMillis <= 0 ? "never" : formatAge(nowMillis - seenMillis);
+    String lastSeen = isConnected ? "connected" : age;
     return ROW_FORMAT.formatted(
         reply.getText(device + "/id").substring(0, SHORT_ID_LENGTH),
         hasStatus(device, "self") ? "this device" : lastSeen,

@@ -201,6 +201,30 @@ class ExchangeFileTest {
     assertThat(getLastSeenMillis(hull, office)).isGreaterThanOrEqualTo(writtenMillis);
   }
 
+  @Test
+  void deviceKnownOnlyFromARefusedFileHasNoSightingOnAnyPeer() throws Exception {
+    laptop.close();
+    laptop = PeerFixture.startPeer(directory.resolve("stranger"), office.getInvitation());
+    insertParagraph(office, "Cause");
+    office.waitUntilIdentical(laptop);
+    importParts(laptop, writeParts(office, laptop, "")).getJson();
+    List<byte[]> parts = writeParts(laptop, office, "");
+    String writerId = getDeviceId(laptop);
+    office.setOnline(false);
+    laptop.setOnline(false);
+
+    importParts(hull, parts).assertError(409, "missing_edits", "write a file for");
+
+    assertThat(getLastSeenMillis(hull, laptop)).isZero();
+    hull.setOnline(true);
+    try (PeerFixture desk =
+        PeerFixture.startPeer(directory.resolve("desk"), hull.getInvitation())) {
+      PeerFixture.waitUntil(
+          "the writer's enrollment", () -> desk.sendGet("/devices").body().contains(writerId));
+      assertThat(getLastSeenMillis(desk, laptop)).isZero();
+    }
+  }
+
   private static long getLastSeenMillis(PeerFixture observer, PeerFixture observed)
       throws Exception {
     String id = getDeviceId(observed);

@@ -23,6 +23,7 @@ class ReviewHistoryGapTest {
   private PeerFixture peer;
   private String affectedNode;
   private String unaffectedNode;
+  private String affectedParagraph;
   private String editBeforeGap;
   private String affectedEdit;
   private String unaffectedEdit;
@@ -33,12 +34,15 @@ class ReviewHistoryGapTest {
     peer = PeerFixture.createManual(data);
     affectedNode = peer.insertNode("root", "{'type':'chapter','label':'Hull'}").getFirst();
     unaffectedNode = peer.insertNode("root", "{'type':'chapter','label':'Deck'}").getFirst();
+    affectedParagraph = peer.insertNode("root", "{'type':'para','text':'50 Nm'}").getFirst();
     editBeforeGap = setAttribute("Ada", affectedNode, "status");
     peer.sendPost("/changes/read", "{'reader':'Ada'}").getJson();
     stopAndArchiveLog(data);
     List<Path> keptFiles = listArchiveFiles(data);
     peer = PeerFixture.startPeer(data, null);
     setAttribute("Ben", affectedNode, "role");
+    peer.applyEdit(
+        "{'op':'text','node':'%s','offset':0,'delete':2,'insert':'65'}", affectedParagraph);
     peer.sendPost("/changes/read", "{'reader':'Cy'}").getJson();
     stopAndArchiveLog(data);
     List<Path> lostFiles =
@@ -115,6 +119,30 @@ class ReviewHistoryGapTest {
     assertThat(second.get("complete").asBoolean()).isFalse();
     assertThat(second.get("items")).hasSize(1);
     assertThat(second.at("/items/0/label").asText()).isEqualTo("Hull");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void newNodeIsIncompleteOnEveryPageAfterAJoinWithAnAffectedOne(boolean isTarget)
+      throws Exception {
+    String node = peer.insertNode("root", "{'type':'para','text':'Torque to '}").getFirst();
+    String edit = setAttribute("Ada", node, "status");
+    setAttribute("Ben", node, "status");
+    String path = "/nodes/" + node + "/history";
+    assertThat(peer.sendGet(path).getJson().get("complete").asBoolean()).isTrue();
+    String target = isTarget ? node : affectedParagraph;
+    String joined = isTarget ? affectedParagraph : node;
+    peer.applyEdit("{'op':'move','node':'%s','parent':'root','after':'%s'}", joined, target);
+
+    peer.applyEdit("{'op':'joinText','node':'%s','target':'%s'}", joined, target);
+
+    JsonNode first = peer.sendGet(path + "?limit=1").getJson();
+    JsonNode second = peer.sendGet(path + "?cursor=" + first.get("next").asText()).getJson();
+    assertThat(first.get("complete").asBoolean()).isFalse();
+    assertThat(second.get("complete").asBoolean()).isFalse();
+    assertThat(second.findValuesAsText("text")).isNotEmpty().containsOnly("Torque to ");
+    peer.sendPost("/nodes/" + node + "/revert", "{'edit':'" + edit + "'}")
+        .assertError(503, "history_unavailable", node);
   }
 
   @Test

@@ -21,6 +21,9 @@ public record StoredHistory(DocumentSnapshot snapshot, StoredEdits edits) {
   /** The operations of a revert, and the edits that they revert at least in part. */
   public record RevertPlan(List<Operation> operations, List<Edit> edits) {}
 
+  /** {@code isComplete} is false if a gap affects the node, so that it may have other versions. */
+  public record NodeEdits(List<Edit> edits, boolean isComplete) {}
+
   public static StoredHistory open(Replica replica) {
     return new StoredHistory(replica.getDocument().createSnapshot(), replica.getStoredEdits());
   }
@@ -48,25 +51,29 @@ public record StoredHistory(DocumentSnapshot snapshot, StoredEdits edits) {
   }
 
   /**
-   * If {@code node} was created before the first gap and a gap affects it, returns the edits of
-   * {@code sources} before the first gap, from which its early versions are replayed. Otherwise
-   * returns none.
+   * Returns the edits of {@code sources} from which the versions of {@code node} are replayed, in
+   * causal order. If a gap affects it, they are those before the first gap, if they create it, or
+   * else those after the last gap.
    */
-  public List<Edit> listEditsUntilGap(Id node, List<Id> sources) {
-    List<Edit> earlyEdits = new ArrayList<>();
-    if (!isComplete()) {
-      edits.forEachEditBeforeGaps(sources, earlyEdits::add);
+  public NodeEdits readNodeEdits(Id node, List<Id> sources) {
+    List<Edit> stored = new ArrayList<>();
+    if (!listReplayableNodes(List.of(node)).isEmpty()) {
+      edits.forEachEditAcrossGaps(sources, stored::add);
+      return new NodeEdits(stored, true);
     }
+    edits.forEachEditBeforeGaps(sources, stored::add);
     boolean hasCreation =
-        earlyEdits.stream()
+        stored.stream()
             .anyMatch(
                 edit ->
                     edit.site() == node.site()
                         && edit.firstCounter() <= node.counter()
                         && node.counter() <= edit.lastCounter());
-    return hasCreation && listReplayableNodes(List.of(node)).isEmpty()
-        ? earlyEdits
-        : new ArrayList<>();
+    if (!hasCreation) {
+      stored.clear();
+      edits.forEachEditOfNodes(sources, stored::add);
+    }
+    return new NodeEdits(stored, false);
   }
 
   /**

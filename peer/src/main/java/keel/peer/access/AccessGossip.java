@@ -50,6 +50,9 @@ final class AccessGossip implements LinkListener {
   private static final int EXCHANGES_PER_SAVE = 10;
   private static final int MAX_DEVICES_PER_FRAME = 2_000;
 
+  /** The age, in seconds, of a device without a sighting. */
+  private static final int NEVER_SEEN_AGE = Integer.MAX_VALUE;
+
   private final AccessControl control;
   private final Roster roster;
   private final NettyTransport transport;
@@ -222,8 +225,9 @@ final class AccessGossip implements LinkListener {
         long heartbeatMillis = sightingMillis.applyAsLong(link);
         long sentMillis = heartbeatMillis == 0 ? scheduler.getWallClockMillis() : heartbeatMillis;
         for (int remaining = reader.readCount(); remaining > 0; remaining--) {
-          addDevice(
-              Enrollment.read(reader), sentMillis - reader.readInt(Integer.MAX_VALUE) * 1000L);
+          Enrollment enrollment = Enrollment.read(reader);
+          int ageSeconds = reader.readInt(NEVER_SEEN_AGE);
+          addDevice(enrollment, ageSeconds == NEVER_SEEN_AGE ? 0 : sentMillis - ageSeconds * 1000L);
         }
         Roster.readPublicKeys(reader).forEach(this::addPublicKey);
       }
@@ -312,8 +316,10 @@ final class AccessGossip implements LinkListener {
           (output, enrollment) -> {
             Enrollment.write(output, enrollment);
             // Ages need no common clock. The extra second keeps delivery delays from accumulating.
-            long ageMillis = nowMillis - roster.getLastSeenMillis(enrollment.id());
-            output.writeVarint(Math.clamp(Math.ceilDiv(ageMillis, 1000) + 1, 0, Integer.MAX_VALUE));
+            long seenMillis = roster.getLastSeenMillis(enrollment.id());
+            long ageSeconds = Math.ceilDiv(nowMillis - seenMillis, 1000) + 1;
+            output.writeVarint(
+                seenMillis <= 0 ? NEVER_SEEN_AGE : Math.clamp(ageSeconds, 0, NEVER_SEEN_AGE));
           });
       writePublicKeys(writer, hasKeys ? batch : List.of());
       frames.add(writer.toByteArray());

@@ -12,7 +12,8 @@ import keel.replication.ReplicationStatus;
  *
  * @param name what the device called itself when it enrolled; not verified
  * @param firstSeen when this peer learned of the device; no other peer can influence it
- * @param lastSeen when some peer last had a link to the device, as far as this peer knows
+ * @param lastSeen when some peer last had a link to the device, as far as this peer knows; the
+ *     epoch if never
  */
 public record Device(DeviceId id, String name, Instant firstSeen, Instant lastSeen, Status status) {
   /** Returns {@code members} without those that {@code devices} lists as revoked. */

@@ -14,13 +14,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a device durably stored when it wrote an exchange file.
  *
- * @param millis the time on its clock
+ * @param millis the time on its clock, which {@link #limitTime} may have lowered
+ * @param writtenMillis the time on its clock
  * @param copyId distinguishes its directory from copies
  * @param gaps the edits of {@code version} whose history it lacks
  * @param missingBlobCount the pictures that it knew to be missing
  */
 record DeviceReport(
     long millis,
+    long writtenMillis,
     long copyId,
     Counters version,
     List<EditRange> gaps,
@@ -28,12 +30,31 @@ record DeviceReport(
     int missingBlobCount) {
   /** Creates the report of a device of which only {@code version} is known. */
   DeviceReport(long millis, Counters version) {
-    this(millis, 0, version, List.of(), Set.of(), 0);
+    this(millis, millis, 0, version, List.of(), Set.of(), 0);
   }
 
   DeviceReport limitTime(long maxMillis) {
     return new DeviceReport(
-        Math.min(millis, maxMillis), copyId, version, gaps, blobKeys, missingBlobCount);
+        Math.min(millis, maxMillis),
+        writtenMillis,
+        copyId,
+        version,
+        gaps,
+        blobKeys,
+        missingBlobCount);
+  }
+
+  /**
+   * Returns whether this report was written after {@code stored}; both have passed {@link
+   * #limitTime}. The device's clock decides, unless there is evidence that it was set back: this
+   * report follows the import of {@code stored}, or the same directory has gained edits.
+   */
+  boolean supersedesReport(DeviceReport stored) {
+    return writtenMillis >= stored.writtenMillis
+        || (millis == writtenMillis && millis >= stored.millis)
+        || (copyId == stored.copyId
+            && stored.version.isCoveredBy(version)
+            && !version.isCoveredBy(stored.version));
   }
 
   boolean isFetching() {
@@ -48,6 +69,7 @@ record DeviceReport(
     Encodings.writeSet(writer, gaps, EditRanges::writeRange);
     Encodings.writeSet(writer, blobKeys, ByteWriter::writeLong);
     writer.writeVarint(missingBlobCount);
+    writer.writeLong(writtenMillis);
     return writer.toByteArray();
   }
 
@@ -67,7 +89,9 @@ record DeviceReport(
     Set<Long> blobKeys = Encodings.readSet(reader, ByteReader::readLong);
     // A report of format 4 ends here.
     int missingBlobCount = reader.hasRemaining() ? reader.readInt(Integer.MAX_VALUE) : 0;
-    return new DeviceReport(millis, copyId, version, gaps, blobKeys, missingBlobCount);
+    long writtenMillis = reader.hasRemaining() ? reader.readLong() : millis;
+    return new DeviceReport(
+        millis, writtenMillis, copyId, version, gaps, blobKeys, missingBlobCount);
   }
 
   /** Returns, for each site, the counter up to which the device stores every edit itself. */

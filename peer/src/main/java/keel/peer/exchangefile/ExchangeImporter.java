@@ -56,7 +56,7 @@ public final class ExchangeImporter {
             file,
             peer.callTask(peer.access()::getDeviceKey),
             peer.callTask(peer.access()::getPolicy))) {
-      Result result = importRecords(envelope);
+      Result result = importRecords(fileId, envelope);
       store.finishImport(fileId);
       return result;
     } catch (GeneralSecurityException | MalformedDataException e) {
@@ -66,7 +66,7 @@ public final class ExchangeImporter {
     }
   }
 
-  private Result importRecords(Envelope.Reader envelope)
+  private Result importRecords(UUID fileId, Envelope.Reader envelope)
       throws IOException, GeneralSecurityException {
     ByteReader introduction =
         new ByteReader(Objects.requireNonNullElse(envelope.readRecord(), new byte[0]));
@@ -81,7 +81,7 @@ public final class ExchangeImporter {
     DeviceReport report = DeviceReport.decode(Encodings.readField(introduction));
     // Its own file confirms nothing to a device.
     boolean isOwnFile = writer.equals(peer.callTask(peer.access()::getDeviceKey).getId());
-    boolean isLatest = !isOwnFile && recordReport(writer, report);
+    boolean isLatest = !isOwnFile && recordReport(fileId, writer, report);
     requirePredecessors(
         writerName,
         report,
@@ -114,8 +114,9 @@ public final class ExchangeImporter {
   }
 
   /** Returns whether {@code report} is the latest confirmation of its writer. */
-  private boolean recordReport(DeviceId writer, DeviceReport report) throws IOException {
-    store.writeReport(writer.high(), report, System.currentTimeMillis());
+  private boolean recordReport(UUID fileId, DeviceId writer, DeviceReport report)
+      throws IOException {
+    store.writeReport(writer.high(), fileId, report, System.currentTimeMillis());
     Counters stored = report.computeStoredVersion();
     return peer.callTask(
         () -> {

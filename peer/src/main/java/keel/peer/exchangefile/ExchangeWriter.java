@@ -158,8 +158,10 @@ public final class ExchangeWriter {
   }
 
   private DeviceReport createReport(List<String> hashes) {
+    long nowMillis = System.currentTimeMillis();
     return new DeviceReport(
-        System.currentTimeMillis(),
+        nowMillis,
+        nowMillis,
         peer.replicator().getHoldings().getCopyId(),
         Counters.copyOf(peer.replica().getSendableVersion()),
         peer.replica().listHistoryGaps(),

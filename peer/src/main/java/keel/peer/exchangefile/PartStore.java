@@ -221,16 +221,16 @@ public final class PartStore {
   }
 
   /**
-   * Keeps {@code received}, unless the stored report is later and has all its edits. Its time is
-   * limited to {@code nowMillis}, so that a clock which was ahead outranks no later report.
+   * Keeps {@code received}, the report of the file {@code fileId}, unless that file has been
+   * imported before or the stored report is later. Its time is limited to {@code nowMillis}, so
+   * that a clock which was ahead outranks no later report.
    */
-  synchronized void writeReport(long deviceKey, DeviceReport received, long nowMillis)
+  synchronized void writeReport(long deviceKey, UUID fileId, DeviceReport received, long nowMillis)
       throws IOException {
     DeviceReport report = received.limitTime(nowMillis);
     DeviceReport stored = DeviceReport.decodeUnlessEmpty(readReport(deviceKey));
     if (stored == null
-        || stored.millis() <= report.millis()
-        || !report.version().isCoveredBy(stored.version())) {
+        || (report.supersedesReport(stored) && !Files.exists(getMarkerPath(fileId)))) {
       writeFile(getReportPath(directory, deviceKey), Encodings.appendChecksum(report.encode()));
     }
   }

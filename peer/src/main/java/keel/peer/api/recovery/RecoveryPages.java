@@ -84,11 +84,8 @@ public record RecoveryPages(DocumentSnapshot snapshot, StoredEdits edits, People
   public void writeHistoryPage(JsonGenerator json, String node, String cursor, int limit)
       throws IOException {
     Id id = RequestIds.parseNodeId(node, snapshot.getRootId());
-    List<Edit> earlyEdits =
-        new StoredHistory(snapshot, edits)
-            .listEditsUntilGap(id, snapshot.startHistory(id).listSourceNodes());
-    boolean endsAtGap = !earlyEdits.isEmpty();
-    List<Edit> stored = endsAtGap ? earlyEdits : listEdits(id);
+    StoredHistory.NodeEdits nodeEdits = readNodeEdits(id);
+    List<Edit> stored = new ArrayList<>(nodeEdits.edits());
     if (!cursor.isEmpty()) {
       String cursorEdit = cursor.split("\\.", 2)[0];
       while (!stored.isEmpty() && !stored.getLast().getId().toString().equals(cursorEdit)) {
@@ -96,7 +93,7 @@ public record RecoveryPages(DocumentSnapshot snapshot, StoredEdits edits, People
       }
     }
     HistoryPage page = readHistoryPage(id, stored, cursor, limit);
-    json.writeBooleanField("complete", !endsAtGap && page.history.hasVersion());
+    json.writeBooleanField("complete", nodeEdits.isComplete() && page.history.hasVersion());
     json.writeArrayFieldStart("items");
     for (HistoryItem item : page.items.reversed()) {
       writeVersion(json, item, page.history.findParent(item.version()));
@@ -175,11 +172,9 @@ public record RecoveryPages(DocumentSnapshot snapshot, StoredEdits edits, People
   }
 
   /** Returns the stored edits that can have changed {@code node}, in causal order. */
-  List<Edit> listEdits(Id node) {
-    List<Edit> stored = new ArrayList<>();
-    new StoredHistory(snapshot, edits)
-        .forEachEditOfNode(node, snapshot.startHistory(node).listSourceNodes(), stored::add);
-    return stored;
+  StoredHistory.NodeEdits readNodeEdits(Id node) {
+    return new StoredHistory(snapshot, edits)
+        .readNodeEdits(node, snapshot.startHistory(node).listSourceNodes());
   }
 
   /**

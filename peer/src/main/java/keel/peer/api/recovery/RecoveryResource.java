@@ -125,7 +125,11 @@ public final class RecoveryResource {
 
   private static List<Operation> planOperations(
       RecoveryPages pages, Id node, String revision, RevertRequest request) {
-    List<Edit> stored = pages.listEdits(node);
+    StoredHistory.NodeEdits nodeEdits = pages.readNodeEdits(node);
+    if (!nodeEdits.isComplete()) {
+      throw createHistoryUnavailable(node); // The request may not have seen an omitted version.
+    }
+    List<Edit> stored = nodeEdits.edits();
     int seenCount =
         (int) stored.stream().takeWhile(edit -> isSeen(edit.getId(), request.base())).count();
     if (seenCount < stored.size()) {
@@ -138,10 +142,7 @@ public final class RecoveryResource {
     }
     if (matches.isEmpty()
         && !pages.replayVersions(node, stored, stored.size(), _ -> {}).hasVersion()) {
-      throw new HttpException(
-          HttpResponseStatus.SERVICE_UNAVAILABLE,
-          "history_unavailable",
-          "this peer has not fetched the old edits of node " + node + "; retry later");
+      throw createHistoryUnavailable(node);
     }
     if (matches.isEmpty()) {
       throw new HttpException(
@@ -171,6 +172,13 @@ public final class RecoveryResource {
             .filter(other -> !other.equals(node))
             .distinct());
     return operations;
+  }
+
+  private static HttpException createHistoryUnavailable(Id node) {
+    return new HttpException(
+        HttpResponseStatus.SERVICE_UNAVAILABLE,
+        "history_unavailable",
+        "this peer has not fetched all edits of node " + node + "; retry later");
   }
 
   /** The history of a node lacks the edits of the parts that a revert joins to it again. */
