@@ -90,6 +90,15 @@ The last five were on one machine, whose peers stalled seven times as long as th
 Each peer now reports its busy neighbours as reachable. With 10 such peers among 100, their new links in 40 virtual seconds fell from a mean of 87 (13 to 235) to 39 (11 to 92), over 12 seeds.
 Some bursts remain, and their cause is not known.
 
+## What stands in the way
+
+At 500 and 1,500 contended edits a second, `d6efa5cb` had no storm of changes of parent. 200 s after the load, the 1,000 peers had 150 versions instead of 1,000, so **they had still not converged.**
+Later they had 99, and then their disks of 400 MB a peer were [full](bugs/full-disk-repeats-bulk-merge.md).
+
+- Each peer merged compositions of 200,000 to 290,000 edits, of 130,000 that existed. Many sources had composed the same edits with different cuts, and a member that adds one edit is merged, logged and kept whole.
+- A quarter of the CPU time encoded and decoded the contended records.
+- Each peer still dialed about three links in 5 s. The traces do not say why.
+
 ## Costs for each gap
 
 A source compares each gap of a request for history with each of its own, on its event loop. A request now names at most 64 consecutive gaps, from a random start.

@@ -47,6 +47,8 @@ public final class MergeQueue {
     /** The merge that the replica runs in the background, once it is started. */
     @Nullable CompletableFuture<Void> merge;
 
+    long startMillis;
+
     private long idCount;
     private boolean isSmall;
 

@@ -46,6 +46,9 @@ public final class Merger {
   /** A forwarded composition may have this many times the ids that this peer lacks of it. */
   private static final int MAX_FORWARDED_OVERHEAD = 4;
 
+  /** A merge that cannot be stored is retried after this many times its duration, up to 2 s. */
+  private static final int RETRY_DELAY_FACTOR = 4;
+
   public final MergeQueue queue;
 
   private final Context context;
@@ -60,6 +63,9 @@ public final class Merger {
   private int suspensionCount;
 
   private boolean isForwarding;
+
+  /** Whether the latest background merge could not be stored. One entry at a time is then tried. */
+  private boolean isRetrying;
 
   /** Whether a round is requested as soon as possible, and since when. */
   private boolean isRoundDue;
@@ -276,6 +282,7 @@ public final class Merger {
     try {
       if (first.merge != null) {
         first.merge.join();
+        isRetrying = false;
         context.trace("has merged it");
         if (!first.end.isCoveredBy(context.version)) {
           streams.publishVersion(); // It visits every site, so a batch does it once.
@@ -298,8 +305,12 @@ public final class Merger {
             && (edits.size() != 1 || edits.getFirst().bytes().length <= GROUP_BYTES)) {
           return;
         }
+        entry.startMillis = context.getMillis();
         entry.merge = startMerge(entry);
         context.awaitResult(entry.merge, _ -> scheduleRound(0), _ -> scheduleRound(0));
+      }
+      if (isRetrying) {
+        return;
       }
       if (entry.merge.isDone()) {
         return; // It has failed, or has used up this round.
@@ -325,6 +336,7 @@ public final class Merger {
   /** The merges behind {@code failed} fail too. If it is refused, all entries are dropped. */
   private void failQueued(MergeQueue.Entry failed, Throwable failure) {
     handleFailure(failed.source, failure);
+    long spentMillis = failed.merge == null ? 0 : context.getMillis() - failed.startMillis;
     queue.entries.forEach(entry -> entry.merge = null);
     if (failure instanceof MalformedDataException) {
       while (!queue.entries.isEmpty()) {
@@ -332,6 +344,11 @@ public final class Merger {
       }
       onQueueCleared.run();
     } else if (!(failure instanceof ArchiveUnavailableException)) {
+      isRetrying = true;
+      pausedUntilMillis =
+          context.getMillis()
+              + Math.clamp(
+                  RETRY_DELAY_FACTOR * spentMillis, Tuning.RETRY_MILLIS, Tuning.FALLBACK_MILLIS);
       List.copyOf(queue.entries).forEach(entry -> entry.firstFailure.complete(failure));
     }
   }

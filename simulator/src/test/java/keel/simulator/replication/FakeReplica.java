@@ -79,6 +79,11 @@ final class FakeReplica implements Replica {
   int installedCheckpointCount;
   int encodedChunkCount;
   int servedStateCount;
+  int startedCompositionCount;
+
+  /** Unlike with {@link #isDiskFull}, a merge fails only after its work. */
+  boolean failsToLogCompositions;
+
   int historyReaderCount;
   int storedChunkCount;
 
@@ -242,11 +247,15 @@ final class FakeReplica implements Replica {
 
   @Override
   public CompletableFuture<Void> mergeComposition(Composition composition) {
+    startedCompositionCount++;
     return enqueueMerge(
         10_000 + (long) mergeMicros * composition.editCount(),
         () -> {
           if (Arrays.equals(composition.bytes(), INVALID_BYTES)) {
             throw new MalformedDataException("invalid composition");
+          }
+          if (failsToLogCompositions) {
+            throw new UncheckedIOException(new IOException("no space left on device"));
           }
           gainEdits(madeEdits.listEdits(composition.range()), composition);
         });

@@ -33,6 +33,26 @@ class ImpairedNeighborTest {
         () -> healthy.replica.edits.size() == laptop.replica.edits.size(), 10_000);
   }
 
+  @Test
+  void fullDiskDoesNotRepeatTheMergeOfAWholeBacklog() {
+    SimulatedCluster cluster = new SimulatedCluster(1, 2);
+    SimulatedPeer laptop = cluster.peers.getLast();
+    laptop.replicator.setOnline(false);
+    cluster.peers.getFirst().makeEdits(10_000, 1000);
+    laptop.replica.mergeMicros = 200;
+    laptop.replica.failsToLogCompositions = true;
+    laptop.replicator.setOnline(true);
+    cluster.network.runFor(5000);
+    laptop.replica.startedCompositionCount = 0;
+
+    cluster.network.runFor(10_000);
+
+    // Each of the ten compositions takes 0.2 s.
+    assertThat(laptop.replica.startedCompositionCount).isBetween(5, 10);
+    laptop.replica.failsToLogCompositions = false;
+    assertThat(cluster.awaitConvergence()).isLessThan(4000);
+  }
+
   /** With 700 ms for each of its three edits, composing the state outlasts every link. */
   @ParameterizedTest
   @ValueSource(ints = {0, 700_000})
