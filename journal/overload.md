@@ -95,7 +95,7 @@ Some bursts remain, and their cause is not known.
 At 500 and 1,500 contended edits a second, `d6efa5cb` had no storm of changes of parent. 200 s after the load, the 1,000 peers had 150 versions instead of 1,000, so **they had still not converged.**
 Later they had 99, and then their disks of 400 MB a peer were [full](bugs/full-disk-repeats-bulk-merge.md).
 
-- Each peer merged compositions of 200,000 to 290,000 edits, of 130,000 that existed. Many sources had composed the same edits with different cuts, and a member that adds one edit is merged, logged and kept whole.
+- Each peer merged compositions of 200,000 to 290,000 edits, of 130,000 that existed. Many sources had composed the same edits with different cuts, and a member that adds one edit is merged, logged and kept whole. `FragmentedHistoryTest` has that as an expected failure.
 - A quarter of the CPU time encoded and decoded the contended records.
 - Each peer still dialed about three links in 5 s. The traces do not say why.
 

@@ -19,6 +19,8 @@ import keel.core.Version;
 import keel.core.codec.Composer;
 import keel.simulateddisk.MemoryDisk;
 import keel.storage.composition.CompositionCodec;
+import keel.testing.ExpectedToFail;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -101,6 +103,24 @@ class FragmentedHistoryTest {
     // Of the 40 compositions, the last three form the two members with a missing edit.
     assertThat(steps).extracting(Difference::editCount).containsExactly(5);
     assertThat(dump(receiver.getDocument())).isEqualTo(dump(source.getDocument()));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a composition cannot be trimmed to what its receiver lacks",
+      symptom = "(?s)200.*less than")
+  void receiverThatHoldsMostOfACompositionDoesNotMergeItAgain() {
+    createSource(1);
+    Replica receiver = joinWithHistory();
+    Replica author = joinWithHistory();
+    saveInserts(runtime, author, 199);
+    Fixtures.sendEdits(runtime, author, receiver);
+    saveInserts(runtime, author, 1);
+    mergeAsComposition(author, joinVersion);
+
+    List<Difference> steps = catchUp(source, receiver, false);
+
+    assertThat(steps.stream().mapToInt(Difference::editCount).sum()).isLessThan(100);
   }
 
   private void createSource(long seed) {
