@@ -31,3 +31,7 @@ between concurrent typists. The table says which assertions are restored.
 | `HullApiTest` † | Stricter | It now expects a removed hull's section to stay omitted. |
 | `SymbolCoderTest`, in place of `RangeCoderTest` | Stricter | It keeps the 300 seeds, the extremes, both bounds on a constant field and the truncated input. It adds contexts, several segments, and too few or too many values. |
 | `SimulationTest`'s further seeds | As strict in its checks; **slightly weaker** in coverage | The first 600 seeds always run, and every seed that runs must pass. A branch may now be four times as rare before the test fails. |
+| `TableTest`: 2 cases; `FormatTwoSpanTest`: 6 merges | As strict | The expected grids are unchanged. Each expects exactly one `concurrent_split` in place of none, by [the new rule](slot-records.md), and that dismissing it changes no node. As elsewhere in those classes, the row that it names is not asserted. One expected failure now also asserts its symptom. |
+| `UncoveredSlotTest` ‡ | As strict, once tightened | Two cases only expect another kind of conflict. `assertRowIsListed` read the second side in place of the last, so any further row passed. It now asserts every listed row; four cases list both rows of the cell. |
+| `MergedCellTest`: 2 cases ‡ | As strict, once tightened | They expect another kind of conflict. Their helper found the value through the first side, and no longer asserted the conflict's node, also in the two other cases. It now asserts both. |
+| `editing`: "types, splits, joins and formats" | As strict | It waits until the peer has the first part's text, in place of the request with `splitText`. The name of that operation is no longer asserted; every expected text and mark is unchanged. |

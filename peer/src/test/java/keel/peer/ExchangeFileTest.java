@@ -212,13 +212,12 @@ class ExchangeFileTest {
     String writerId = getDeviceId(laptop);
     office.setOnline(false);
     laptop.setOnline(false);
-
-    importParts(hull, parts).assertError(409, "missing_edits", "write a file for");
-
-    assertThat(getLastSeenMillis(hull, laptop)).isZero();
     hull.setOnline(true);
     try (PeerFixture desk =
         PeerFixture.startPeer(directory.resolve("desk"), hull.getInvitation())) {
+      importParts(hull, parts).assertError(409, "missing_edits", "write a file for");
+
+      assertThat(getLastSeenMillis(hull, laptop)).isZero();
       PeerFixture.waitUntil(
           "the writer's enrollment", () -> desk.sendGet("/devices").body().contains(writerId));
       assertThat(getLastSeenMillis(desk, laptop)).isZero();

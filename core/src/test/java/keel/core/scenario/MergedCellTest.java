@@ -276,13 +276,15 @@ class MergedCellTest {
   @Test
   void undoneDeletionThatLeavesASlotWithoutItsValueIsListed() {
     assertUndoRaceIsListed(
-        planner -> planner.planDeleteColumn(1), planner -> planner.planInsertColumn(1));
+        "entry", planner -> planner.planDeleteColumn(1), planner -> planner.planInsertColumn(1));
     assertUndoRaceIsListed(
-        planner -> planner.planDeleteColumn(1), planner -> planner.planMoveColumns(1, 1, 0));
+        "entry",
+        planner -> planner.planDeleteColumn(1),
+        planner -> planner.planMoveColumns(1, 1, 0));
     assertUndoRaceIsListed(
-        planner -> planner.planDeleteColumn(2), planner -> planner.planDeleteColumn(1));
+        "row", planner -> planner.planDeleteColumn(2), planner -> planner.planDeleteColumn(1));
     assertUndoRaceIsListed(
-        planner -> planner.planDeleteRow(1), planner -> planner.planDeleteRow(0));
+        "row", planner -> planner.planDeleteRow(1), planner -> planner.planDeleteRow(0));
   }
 
   @Test
@@ -294,11 +296,18 @@ class MergedCellTest {
   }
 
   private static void assertUndoRaceIsListed(
-      Function<TablePlanner, TablePlan> deletion, Function<TablePlanner, TablePlan> command) {
+      String expectedNodeType,
+      Function<TablePlanner, TablePlan> deletion,
+      Function<TablePlanner, TablePlan> command) {
     Peer peer = mergeUndoRace(deletion, command);
     assertThat(peer.describeConflicts()).containsExactly("concurrent_split:_");
     Id entry = peer.document.listConflicts().getFirst().sides().getFirst().target();
     assertThat(peer.document.getNode(entry).text()).isEqualTo("80");
+    assertThat(peer.document.listConflicts().getFirst().node())
+        .isEqualTo(
+            expectedNodeType.equals("entry")
+                ? entry
+                : TableTest.readGrid(peer).rows().getFirst().node().id());
   }
 
   /**

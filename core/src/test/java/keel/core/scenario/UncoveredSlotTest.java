@@ -9,6 +9,7 @@ import static keel.core.scenario.TableTest.insertRoot;
 import static keel.core.scenario.TableTest.renderGrid;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -53,7 +54,7 @@ class UncoveredSlotTest {
       Consumer<Peer> table,
       Consumer<Peer> first,
       Function<TablePlanner, TablePlan> second,
-      int rowIndex) {
+      int... rowIndexes) {
     return new Scenario(table)
         .editOffline(first)
         .editOffline(createCommand(second))
@@ -63,15 +64,17 @@ class UncoveredSlotTest {
               Peer peer = peers.getFirst();
               Conflict conflict = peer.document.listConflicts().getFirst();
               assertThat(peer.document.getNode(conflict.node()).text()).isEqualTo("50");
-              assertThat(conflict.sides().get(1).target()).isEqualTo(getRow(peer, rowIndex));
+              assertThat(conflict.sides().stream().skip(1).map(side -> side.target()))
+                  .containsExactlyElementsOf(
+                      Arrays.stream(rowIndexes).mapToObj(index -> getRow(peer, index)).toList());
             });
   }
 
   @Test
   void mergeThatAConcurrentCommandInterruptsIsListed() {
     assertRowIsListed(PLAIN_TABLE, MERGE, planner -> planner.planInsertRow(2), 3);
-    assertRowIsListed(PLAIN_TABLE, MERGE, planner -> planner.planInsertColumn(2), 1);
-    assertRowIsListed(PLAIN_TABLE, MERGE, planner -> planner.planMoveColumns(2, 1, 1), 1);
+    assertRowIsListed(PLAIN_TABLE, MERGE, planner -> planner.planInsertColumn(2), 1, 2);
+    assertRowIsListed(PLAIN_TABLE, MERGE, planner -> planner.planMoveColumns(2, 1, 1), 1, 2);
     assertRowIsListed(PLAIN_TABLE, MERGE, planner -> planner.planFillCell(2, 2, "40"), 2);
   }
 
@@ -86,7 +89,8 @@ class UncoveredSlotTest {
         MERGED_TABLE,
         createCommand(planner -> planner.planDeleteColumn(1)),
         planner -> planner.planInsertColumn(2),
-        1);
+        1,
+        2);
   }
 
   @Test
@@ -104,7 +108,8 @@ class UncoveredSlotTest {
         PLAIN_TABLE,
         createCommand(planner -> planner.planDeleteColumn(2)).andThen(MERGE),
         planner -> planner.planFillCell(3, 2, "40"),
-        1);
+        1,
+        2);
   }
 
   @Test
