@@ -476,6 +476,7 @@ public final class ReferencePresenter {
     List<NodeView> candidates =
         Stream.concat(
                 streamChildren(metadata, "keywords")
+                    .limit(tree.predatesFormatFive() ? 1 : Long.MAX_VALUE)
                     .flatMap(list -> streamChildren(list, "keyword")),
                 streamChildren(metadata, "keytext|linktext"))
             .toList();

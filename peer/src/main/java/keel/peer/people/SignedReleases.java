@@ -1,6 +1,7 @@
 package keel.peer.people;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -35,10 +36,25 @@ public record SignedReleases(Releases releases, People people) {
 
   /** Returns the author of {@code release} as the caption of an export names them. */
   public String formatIssuer(Release release) {
-    Attribution author = Attribution.parse(release.encodedAuthor());
-    return people.findKey(author) == null
-        ? people.formatAuthor(release.encodedAuthor())
-        : author.name();
+    Attribution author = findAuthor(release);
+    return people.findKey(author) == null ? formatAuthor(release) : author.name();
+  }
+
+  /** Returns the label of the author of {@code release} in listings. */
+  public String formatAuthor(Release release) {
+    Attribution author = findAuthor(release);
+    return people.formatAuthor(author.site() == 0 ? author.encode() : release.encodedAuthor());
+  }
+
+  /** Where its site does not prove the author field of {@code release}, a signature replaces it. */
+  private Attribution findAuthor(Release release) {
+    Attribution stored = Attribution.parse(release.encodedAuthor());
+    Statement signature = people.findKey(stored) == null ? findSignature(release) : null;
+    if (signature == null) {
+      return stored;
+    }
+    Statement key = Objects.requireNonNull(people.findStatement(signature.signerId()));
+    return key.createAttribution(people.getIssuerName(signature));
   }
 
   /** Returns the first valid withdrawal of {@code release}, or null. */

@@ -5,6 +5,7 @@ import java.util.HexFormat;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import keel.core.Attribution;
 import keel.core.ByteReader;
 import keel.core.ByteWriter;
 import keel.core.MalformedDataException;
@@ -32,6 +33,8 @@ public record Statement(
     String encoded) {
   /** Distinguishes a statement from any other message that the same key signs. */
   private static final String DOMAIN = "keel statement 1";
+
+  private static final int DEVICE_PREFIX_LENGTH = 8;
 
   static Statement signClaim(
       SigningKey key, UUID manualId, UUID signerId, Set<UUID> grantIds, Claim claim)
@@ -78,6 +81,15 @@ public record Statement(
   /** Returns the first 64 bits of the id, by which an edit names the key of its sign-in. */
   public String getShortId() {
     return HexFormat.of().toHexDigits(id.getMostSignificantBits());
+  }
+
+  /** Returns the author of an edit under this key, whose person is called {@code name}. */
+  public Attribution createAttribution(String name) {
+    String deviceId = getCredential().deviceId();
+    return new Attribution(
+        name,
+        getShortId(),
+        deviceId.substring(0, Math.min(deviceId.length(), DEVICE_PREFIX_LENGTH)));
   }
 
   /** The claim must be a cancellation. */

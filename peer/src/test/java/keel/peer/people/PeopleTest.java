@@ -12,6 +12,8 @@ import java.util.Set;
 import java.util.UUID;
 import keel.core.Attribution;
 import keel.core.Id;
+import keel.core.MergeRules;
+import keel.core.Release;
 import keel.peer.access.AccessException;
 import keel.peer.access.AdminKey;
 import org.junit.jupiter.api.Test;
@@ -386,6 +388,24 @@ class PeopleTest {
     issuer.replaceGrant(personId, null, AUTHOR, null, id -> List.of(chapter, id));
     site.addAll(issuer.listStatements()).setRoles(null, "Ben", approver);
     assertThat(site.getPerson("Ben").scope()).containsExactly(section);
+  }
+
+  @Test
+  void signatureNamesTheAuthorOfAReleaseWhoseSiteHasNotRecordedTheKey() throws Exception {
+    var key = site.enrolKey(site.addPerson(null, "Ada", PUBLISHER));
+    String author = Attribution.appendSite(key.credential().createAttribution("Eve").encode(), 7);
+    Release release = new Release(new Id(7, 1), "A", author, 1, 2, "", 0, MergeRules.FORMAT_4);
+    assertThat(new SignedReleases(null, site.people).formatIssuer(release))
+        .isEqualTo("Eve (unverified)");
+
+    Statement signature =
+        new PersonalSigner(site.people, site.getPerson("Ada"), key.credential(), key.key())
+            .signClaim(new Claim.ReleaseSignature("A", 1, 2, ""));
+    SignedReleases signed =
+        new SignedReleases(null, site.addAll(List.of(signature.encoded())).people);
+
+    assertThat(signed.formatIssuer(release)).isEqualTo("Ada");
+    assertThat(signed.formatAuthor(release)).startsWith("Ada (verified on ");
   }
 
   @Test

@@ -34,8 +34,6 @@ public final class Authorizer {
     }
   }
 
-  private static final int DEVICE_PREFIX_LENGTH = 8;
-
   private final Replica replica;
   private final SignIns signIns;
   private People people;
@@ -115,12 +113,7 @@ public final class Authorizer {
     }
     Principal principal = requireRole(exchange, role);
     recordKeyIfMissing(principal.credential);
-    String deviceId = principal.credential.getCredential().deviceId();
-    return new Attribution(
-            principal.person.name(),
-            principal.credential.getShortId(),
-            deviceId.substring(0, DEVICE_PREFIX_LENGTH))
-        .encode();
+    return principal.credential.createAttribution(principal.person.name()).encode();
   }
 
   /**

@@ -24,7 +24,7 @@ public final class ReleaseJson {
     json.writeArrayFieldStart("items");
     for (Release release : new ReleaseOrder(history.present()).listReleases()) {
       json.writeStartObject();
-      writeFields(json, release, people);
+      writeFields(json, release, releases);
       json.writeBooleanField("isAmbiguous", releases.isAmbiguous(release));
       json.writeBooleanField("isAvailable", reader.isAvailable(release, history));
       Statement signature = releases.findSignature(release);
@@ -45,10 +45,11 @@ public final class ReleaseJson {
     json.writeNullField("next");
   }
 
-  static void writeFields(JsonGenerator json, Release release, People people) throws IOException {
+  static void writeFields(JsonGenerator json, Release release, SignedReleases releases)
+      throws IOException {
     json.writeStringField("id", release.id().toString());
     json.writeStringField("name", release.name());
-    json.writeStringField("author", people.formatAuthor(release.encodedAuthor()));
+    json.writeStringField("author", releases.formatAuthor(release));
     json.writeNumberField("timeMillis", release.timeMillis());
     json.writeStringField("version", HexFormat.of().toHexDigits(release.versionDigest()));
     json.writeStringField("sha256", release.sha256());

@@ -174,9 +174,11 @@ final class ReleaseResource {
     return json -> {
       json.writeStringField("edit", receipt.edit().toString());
       NodeJson.writeIds(json, "created", receipt.created());
-      for (Release release : context.replica().getDocument().getReleases().listAll()) {
+      Releases releases = context.replica().getDocument().getReleases();
+      for (Release release : releases.listAll()) {
         if (release.id().equals(receipt.edit())) {
-          ReleaseJson.writeFields(json, release, context.authorizer().getPeople());
+          ReleaseJson.writeFields(
+              json, release, new SignedReleases(releases, context.authorizer().getPeople()));
           if (release.conflictCount() > 0) {
             json.writeStringField(
                 "warning",
