@@ -51,6 +51,7 @@ The workload `typed_conditions` is new. In both workloads a word now counts as s
 | A dismissal was a fingerprint, which a split or an erased word changes. | by reading | A dismissal is a change record. |
 
 A move out of a concurrently marked section wins, with no conflict: its words have the hulls for which they were written. Finding it would need a read of each node's former ancestors.
+The checker allows that also for words that the mover had not seen, if they keep the conditions that they had before the mark.
 
 ## Cost
 

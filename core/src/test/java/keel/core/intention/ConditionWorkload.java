@@ -131,7 +131,8 @@ class ConditionWorkload extends StructureWorkload {
       Set<String> added = readConditions(action.after(), word);
       added.removeAll(readConditions(action.before(), word));
       added.removeAll(present);
-      if ((action.getOriginal().kind() != Kind.RELABEL || leavesMarkedNode(actions, action, word))
+      if ((action.getOriginal().kind() != Kind.RELABEL
+              || leavesMarkedNode(view, actions, action, word))
           && action.before().showsWord(word)
           && present.containsAll(readConditions(action.before(), word))) {
         continue; // The action has no effect on the word, which keeps its conditions.
@@ -151,8 +152,10 @@ class ConditionWorkload extends StructureWorkload {
   }
 
   /** Returns whether a concurrent move takes a node with {@code word} out of {@code mark}'s. */
-  private static boolean leavesMarkedNode(List<Action> actions, Action mark, String word) {
+  private static boolean leavesMarkedNode(
+      View view, List<Action> actions, Action mark, String word) {
     List<Id> path = mark.after().getWordPath(word);
+    Id marked = path.stream().filter(node -> hasNewCondition(mark, node)).findFirst().orElse(null);
     return actions.stream()
         .filter(move -> !mark.after().contains(move) && !move.after().contains(mark))
         .anyMatch(
@@ -161,8 +164,15 @@ class ConditionWorkload extends StructureWorkload {
                     .anyMatch(
                         node ->
                             path.contains(node)
-                                && path.indexOf(node) < path.indexOf(mark.node())
-                                && !move.after().getPath(node).contains(mark.node())));
+                                && path.indexOf(node) < path.indexOf(marked)
+                                && !view.getPath(node).contains(marked)));
+  }
+
+  private static boolean hasNewCondition(Action action, Id node) {
+    NodeView before = action.before().findNode(node);
+    return before != null
+        && !Objects.equals(
+            before.attributes().get(NAME), action.after().findNode(node).attributes().get(NAME));
   }
 
   /** Returns whether {@code action} has written, restored, marked or moved {@code word}. */
