@@ -16,4 +16,5 @@
 
 Revoking exactly made 8 of 30,000 histories without any removal end with no value. An undo that would leave none, although its edit had one before, is now skipped: 0 of 200,000.
 
+- **A sibling,** found by the intention checker (seed 806767 in `SideRangeSeedsTest`): the separation of a joined text replaced its mark without a retraction, so a concurrent change and its undo brought that back. It now writes one.
 - **Cost:** A hidden value stays until its retraction is pruned.

@@ -87,6 +87,11 @@ class SideRangeSeedsTest {
   }
 
   @Test
+  void undoneMarkDoesNotRestoreAValueThatASeparationHasReplaced() {
+    assertHistoriesPass(WorkloadType.CONDITIONS, ClockMode.OFFLINE, 806767);
+  }
+
+  @Test
   void nodeThatTwoUndosShowUnderAMarkIsListed() {
     assertHistoriesPass(WorkloadType.CONDITIONS, ClockMode.OFFLINE, 509905);
   }

@@ -61,6 +61,7 @@ record AttributeCopier(EditContext edit, Node source) {
   }
 
   private void copyAttribute(Node target, String name) {
+    List<Entry.Value> replaced = ValueOperations.listValues(target, EntryKind.ATTRIBUTE, name);
     for (Entry.Value value : target.<Entry.Value>getList(EntryKind.ATTRIBUTE)) {
       if (value.name().equals(name)) {
         new BoundaryCopies(edit).removeEntry(target, value);
@@ -74,6 +75,10 @@ record AttributeCopier(EditContext edit, Node source) {
     } else if (!values.isEmpty()) {
       edit.insertInitialValues(target.id, "", Map.of(name, values.getFirst().value()));
     }
+    // A concurrent undo can restore them.
+    replaced.stream()
+        .filter(value -> values.stream().noneMatch(copy -> copy.origin() == value.origin()))
+        .forEach(value -> new ValueOperations(edit).retractReplacedValue(target, value));
   }
 
   private boolean hasOpenConflict(String name) {

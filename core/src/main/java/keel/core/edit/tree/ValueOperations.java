@@ -396,6 +396,12 @@ public final class ValueOperations {
     }
   }
 
+  /** Hides the concurrent copies of {@code value}, which a split or separation has replaced. */
+  void retractReplacedValue(Node node, Entry.Value value) {
+    pruneRetractions(node);
+    edit.insertEntry(node.id, new Entry.Retraction(edit.createId(), value.origin()));
+  }
+
   /** {@code isLinked} says that another value replaces {@code value}. */
   private void retractValue(Node node, Entry.Value value, boolean isLinked) {
     long id = edit.createId();
