@@ -19,7 +19,7 @@ An *arrival* is content that an edit has put where it is: a node, a join, or the
 | Unreviewed | A split or join that has to write a change over an open conflict | Nothing; it keeps the conflict open |
 
 The *witnesses* of an arrival are its own record and the changes on its path that saw it there. It is a conflict if its latest witnesses saw other conditions than the present ones,
-and either the path has a change that no witness has seen, or no change is a witness (`Witnesses`). It is listed on the node that shows the content, and once for a subtree that arrived whole.
+and either the path has a change that no witness has seen, or none of them has seen it under its present ancestors (`Witnesses`). It is listed on the node that shows the content, and once for a subtree that arrived whole.
 
 Where no condition is near, an edit writes nothing. Earlier releases wrote no records, so their states get no new conflict.
 Only `condition` and `product` count: with every attribute, each change of a chapter's `role` would conflict with all concurrent edits in it.
@@ -48,10 +48,12 @@ The workload `typed_conditions` is new. In both workloads a word now counts as s
 | A change was a witness of all that its context covered. A context also covers content that was elsewhere at the time. | 2 of 12,000 | Each node between the two must have been inside too. |
 | A change that had seen content at another position inside its subtree excused the lower marks of the new one. | 5 of 20,000 | It excuses only marks at its own depth or above. |
 | The split of a joined text, or the undo of a split, closed a conflict. | 12 of 20,000 | The unreviewed record. |
+| A mark of the paragraph itself hid that it had been moved from under the mark of its words. | 2 of 50,000 | Records also have the conditions of the ancestors alone. |
+| A mark counted as having seen a split that its author saw undone, and that a concurrent edit kept. | 1 of 50,000 | Its scope covers the undo. |
 | A dismissal was a fingerprint, which a split or an erased word changes. | by reading | A dismissal is a change record. |
 
 A move out of a concurrently marked section wins, with no conflict: its words have the hulls for which they were written. Finding it would need a read of each node's former ancestors.
-The checker allows that also for words that the mover had not seen, if they keep the conditions that they had before the mark.
+The checker allows that also for words that the mover had not seen, if they were written before the mark.
 
 ## Cost
 
@@ -73,7 +75,8 @@ The state does not say whether the marker had seen that content.
 ## Left
 
 - A key that names only a `revision`, as the editor's do, counts as typed under the marks that its peer has when it is saved.
-- A mark's record stays behind when its content is split off concurrently. If that mark had been restored while another author removed it, the content has the hulls for which it was written, with no conflict (1 of 40,000 histories of `conditions`).
+- A mark's record stays behind when its content is split off concurrently. If that mark had been restored while another author removed it, the content has the hulls for which it was written, with no conflict (1 of 70,000 histories).
+- If a part that lacks a concurrent mark is joined and separated again, its conflict is closed. The undo of its split then gives it the mark (1 of 70,000 histories).
 
 ## A step that leaves a reused range
 

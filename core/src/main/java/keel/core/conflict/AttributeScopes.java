@@ -224,10 +224,12 @@ public final class AttributeScopes {
         listSeparations(nodes, join).forEach(separation -> ids.add(separation.id()));
       }
       for (EntryKind kind : Boundaries.KINDS) {
-        nodes
-            .getNode(member.getFamily(kind))
-            .getBoundaries(kind)
-            .forEach(each -> ids.add(each.member()));
+        Node family = nodes.getNode(member.getFamily(kind));
+        family.getBoundaries(kind).forEach(each -> ids.add(each.member()));
+        if (family.hasKind(EntryKind.WITHDRAWAL)) {
+          family.getList(EntryKind.WITHDRAWAL).forEach(each -> ids.add(each.id()));
+          family.getList(kind).forEach(each -> ids.add(each.id()));
+        }
       }
     }
     return ids;
@@ -312,11 +314,10 @@ public final class AttributeScopes {
           }
         }
         for (EntryKind kind : Boundaries.KINDS) {
-          Boundaries boundaries = nodes.getNode(member.getFamily(kind)).getBoundaries(kind);
+          Node family = nodes.getNode(member.getFamily(kind));
+          Boundaries boundaries = family.getBoundaries(kind);
           for (Entry.Boundary end = boundaries.findEnd(member.id);
-              end != null
-                  && !PackedIds.isCovered(end.member(), scope.context())
-                  && visitedIds.add(end.member());
+              end != null && !hasSeenBoundary(scope, family, end) && visitedIds.add(end.member());
               end = boundaries.findEnd(end.member())) {
             Node part = nodes.findVisibleNode(end.member());
             if (part != null) {
@@ -327,6 +328,28 @@ public final class AttributeScopes {
       }
     }
     return parts.subList(1, parts.size());
+  }
+
+  /**
+   * A concurrent edit can keep a split that the author of {@code scope} saw undone. A redo copies
+   * the attributes itself.
+   */
+  private static boolean hasSeenBoundary(
+      Entry.CrossingContext scope, Node family, Entry.Boundary boundary) {
+    long part = boundary.member();
+    long[] context = scope.context();
+    return PackedIds.isCovered(part, context)
+        && (family.<Entry.Withdrawal>getList(EntryKind.WITHDRAWAL).stream()
+                .noneMatch(
+                    undo ->
+                        undo.entryKind() == boundary.kind()
+                            && undo.reference() == part
+                            && PackedIds.isCovered(undo.id(), context))
+            || family.<Entry.Boundary>getList(boundary.kind()).stream()
+                .anyMatch(
+                    copy ->
+                        copy.member() == part
+                            && (copy.owner() == part || PackedIds.isCovered(copy.id(), context))));
   }
 
   /** Returns the joins to {@code member}, in effect or not. */

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * The rule for conditions. The <i>witnesses</i> of an {@link Arrival} are its own records, and the
  * changes on its path that saw it there. It is a conflict if its latest witnesses saw other
  * conditions than the present ones, and either its path has a change that no witness has seen, or
- * no change is a witness. An edit without a record saw no condition.
+ * none of them has seen it under its present ancestors. An edit without a record saw no condition.
  */
 final class Witnesses {
   /** {@code change} is null if the edit that changed the conditions has no record on the path. */
@@ -132,9 +132,17 @@ final class Witnesses {
 
   /** A concurrent move or split can take content from under the change that its author saw. */
   private boolean hasUnrecordedChange() {
-    return !witnesses.isEmpty()
-        && witnesses.size() == arrival.records().size()
-        && hasOtherConditions(0);
+    if (arrival.records().isEmpty()) {
+      return false;
+    }
+    return witnesses.size() == arrival.records().size()
+        ? hasOtherConditions(0)
+        : arrival.kind() == Arrival.Kind.WORDS
+            && witnesses.stream()
+                .allMatch(
+                    each ->
+                        each.depth == path.depth
+                            && each.record.parentHash() != path.getParentHash());
   }
 
   /** A column command inserts an empty entry into each row. */

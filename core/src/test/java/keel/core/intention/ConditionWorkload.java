@@ -131,10 +131,10 @@ class ConditionWorkload extends StructureWorkload {
       Set<String> added = readConditions(action.after(), word);
       added.removeAll(readConditions(action.before(), word));
       added.removeAll(present);
-      if ((action.getOriginal().kind() != Kind.RELABEL
-              || leavesMarkedNode(view, actions, action, word))
-          && action.before().showsWord(word)
-          && present.containsAll(readConditions(action.before(), word))) {
+      if (action.before().showsWord(word)
+          && (action.getOriginal().kind() == Kind.RELABEL
+              ? leavesMarkedNode(view, actions, action, word)
+              : present.containsAll(readConditions(action.before(), word)))) {
         continue; // The action has no effect on the word, which keeps its conditions.
       }
       for (String value : added) {

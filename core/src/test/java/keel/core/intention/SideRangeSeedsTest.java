@@ -92,6 +92,22 @@ class SideRangeSeedsTest {
   }
 
   @Test
+  void markOfASplitThatWasUndoneButStaysIsListed() {
+    assertHistoriesPass(WorkloadType.TYPED_CONDITIONS, ClockMode.LIVE, 901336);
+  }
+
+  @Test
+  void markedParagraphThatLeavesTheMarkOfItsWordsIsListed() {
+    assertHistoriesPass(WorkloadType.TYPED_CONDITIONS, ClockMode.LIVE, 902678, 905991);
+  }
+
+  @Test
+  @ExpectedToFail(value = "the join has closed the conflict", symptom = "conditions after a split")
+  void undoOfASplitKeepsTheMarksOfAPartThatWasJoinedAndSeparated() {
+    assertHistoriesPass(WorkloadType.CONDITIONS, ClockMode.LIVE, 905264);
+  }
+
+  @Test
   void nodeThatTwoUndosShowUnderAMarkIsListed() {
     assertHistoriesPass(WorkloadType.CONDITIONS, ClockMode.OFFLINE, 509905);
   }

@@ -108,7 +108,12 @@ public record ConditionRecorder(EditContext edit, TreeResolver tree, @Nullable B
     edit.insertEntry(
         family.id,
         ConditionRecord.createEntry(
-            edit.createId(), Kind.TYPING, insertion.firstId(), hash, 0, seenIds));
+            edit.createId(),
+            Kind.TYPING,
+            insertion.firstId(),
+            hash,
+            path.getParentHash(),
+            seenIds));
   }
 
   /** Keeps the latest record of a site of another device, which may still be typing under it. */
