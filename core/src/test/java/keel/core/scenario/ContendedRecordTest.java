@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import keel.core.Edit;
 import keel.core.Id;
@@ -23,6 +25,7 @@ import keel.core.codec.NodeDecoder;
 import keel.core.codec.NodeEncoder;
 import keel.core.codec.RecordColumns;
 import keel.core.codec.TokenDictionary;
+import keel.core.composition.NodeDelta;
 import keel.core.composition.StepComposer;
 import keel.core.document.Document;
 import keel.core.document.DocumentSnapshot;
@@ -60,8 +63,8 @@ class ContendedRecordTest {
   void fewConcurrentAuthorsRepeatACleanup(int authorCount) {
     Peer hub = new ContendedHistory(Shape.VALUE, authorCount, 1).addConcurrentRounds(3, 1).hub;
 
-    assertThat(hub.log.subList(hub.log.size() - authorCount, hub.log.size()))
-        .filteredOn(edit -> countRemovedEntries(edit) > authorCount * 3 / 2)
+    assertThat(countRemovedSideEntries(hub.log))
+        .filteredOn(count -> count > authorCount / 2)
         .hasSizeBetween(1, 12);
   }
 
@@ -237,11 +240,21 @@ class ContendedRecordTest {
     assertThat(reopened.listConflicts()).isEqualTo(expected.document.listConflicts());
   }
 
-  private static int countRemovedEntries(Edit edit) {
+  /** Returns, for each edit of {@code log}, the number of entries of sides that it removes. */
+  private static List<Long> countRemovedSideEntries(List<Edit> log) {
     SiteTable sites = new SiteTable();
-    StepComposer composer = new StepComposer();
-    EditDecoder.inspect(edit, sites, composer);
-    return composer.listNetSteps().getFirst().removedEntries.size();
+    Set<Long> sideIds = new HashSet<>();
+    List<Long> counts = new ArrayList<>();
+    for (Edit edit : log) {
+      StepComposer composer = new StepComposer();
+      EditDecoder.inspect(edit, sites, composer);
+      NodeDelta delta = composer.listNetSteps().getFirst();
+      delta.insertedEntries.stream()
+          .filter(Entry.TextSides.class::isInstance)
+          .forEach(entry -> sideIds.add(entry.id()));
+      counts.add(delta.removedEntries.longStream().filter(sideIds::contains).count());
+    }
+    return counts;
   }
 
   private static List<Id> listHeadContext(Peer peer, Id id) {
