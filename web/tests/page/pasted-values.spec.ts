@@ -172,3 +172,22 @@ for (const holder of [{ type: "warning", text: TEXT }, createTable([TEXT, "Dry"]
     expect(await peer.api.requestJson("GET", "/conflicts", {})).toMatchObject({ items: [] });
   });
 }
+
+test("a pasted heading cell that spans body rows shifts no value", async ({ openSection }) => {
+  const section = await openSection(createParagraph("Top"));
+  const getLeft = async (text: string) =>
+    (await section.page.locator("td, th").getByText(text, { exact: true }).boundingBox())!.x;
+  for (const heading of [
+    "<tr><th rowspan=2>M12<th>Dry<th>Oiled",
+    "<tr><th colspan=3>Bolts<tr><th rowspan=0>M12<th>Dry<th>Oiled",
+    "<tr><th>Size<th rowspan=2>Dry<th>Oiled<tr><th rowspan=2>M12<th>Nm",
+  ]) {
+    await section.selectText("Top|");
+    const html = `<table>${heading}<tr><td>40<td>30</table>`;
+    await sendClipboardEvent(section.page, "paste", { "text/html": html });
+    await waitUntilSaved(section.page);
+    expect(await getLeft("40"), html).toBe(await getLeft("Dry"));
+    expect(await getLeft("30"), html).toBe(await getLeft("Oiled"));
+    await section.undoStep();
+  }
+});

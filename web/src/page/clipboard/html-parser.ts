@@ -319,7 +319,13 @@ function parseTable(table: HTMLTableElement): CopiedNode {
   const firstBodyIndex = Array.from(table.rows).findIndex((row) =>
     Array.from(row.cells).some(({ localName }) => localName !== "th"),
   );
-  const heading = rows.splice(0, table.tHead?.rows.length ?? Math.max(0, firstBodyIndex));
+  let headingRowCount = table.tHead?.rows.length ?? Math.max(0, firstBodyIndex);
+  // A span cannot leave a `thead`, so that ends before the first row whose span would.
+  for (const { rowIndex, rowSpan } of cells.toReversed()) {
+    if (rowIndex < headingRowCount && rowIndex + rowSpan > headingRowCount)
+      headingRowCount = rowIndex;
+  }
+  const heading = rows.splice(0, headingRowCount);
   const head = heading.length > 0 ? [{ type: "thead", children: heading }] : [];
   const label = parseLines(table.caption ? [table.caption] : [])
     .map(flattenScripts)
