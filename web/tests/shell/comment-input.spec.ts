@@ -79,3 +79,28 @@ test("a comment follows its text through a cut and a paste", async ({ openSectio
   test.fail();
   expect(threads).toMatchObject({ items: [{ location: { id: target } }] });
 });
+
+test("a proposal shows an exponent only where Apply keeps it", async ({ openSection }) => {
+  const text = "From 105 Pa to 106 Pa";
+  const marks = [7, 17].map((from) => ({
+    from,
+    to: from + 1,
+    type: "superscript",
+    attributes: {},
+  }));
+  const section = await openSection({ type: "para", text, marks });
+  const { page, peer } = section;
+  const node = await peer.findNodeId(text);
+  await section.selectText(`|${text}`, `${text}|`);
+  await openCommentDialog(page);
+  await page.getByLabel("Propose other words").check();
+  await page.getByLabel("Replacement").fill("From 105 Pa by 105 or 106 up to 106 Pa");
+  await submitComment(page, "Add the steps");
+
+  await expect(page.locator(".comment-quote ins")).toHaveText(/^\s*by 105 or 106 up\s*$/);
+  await expect(page.locator(".comment-quote")).toHaveText(/^From 10\^5 Pa .* to 10\^6 Pa$/);
+  await page.getByRole("button", { name: "Apply", exact: true }).click();
+  await expect
+    .poll(async () => (await peer.api.getNode(node)).marks?.map(({ from }) => from))
+    .toEqual([7, 34]);
+});

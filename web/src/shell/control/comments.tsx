@@ -174,7 +174,7 @@ function ReplyForm({ workspace, thread }: { workspace: Workspace; thread: Commen
   );
 }
 
-/** A replacement is plain text. The words that it repeats keep their marks, and so read as before. */
+/** A replacement is plain text. Only the unchanged words at its two ends keep their marks. */
 function QuoteView({
   thread: { quote, printedQuote = quote, replacement },
 }: {
@@ -190,7 +190,17 @@ function QuoteView({
       </>
     );
   }
-  const after = replacement.split(" ").map((word) => printedWords[words.indexOf(word)] ?? word);
+  // As the peer does, this leaves at least one word of each text between the two ends.
+  const after = replacement.split(" ");
+  const maxKeptCount = Math.min(words.length, after.length) - 1;
+  let prefixCount = 0;
+  for (; prefixCount < maxKeptCount && after[prefixCount] === words[prefixCount]; prefixCount++) {
+    after[prefixCount] = printedWords[prefixCount]!;
+  }
+  for (let count = 1; prefixCount + count <= maxKeptCount; count++) {
+    if (after.at(-count) !== words.at(-count)) break;
+    after[after.length - count] = printedWords.at(-count)!;
+  }
   return <TextDiff before={printedQuote} after={after.join(" ")} />;
 }
 
