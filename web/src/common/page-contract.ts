@@ -84,6 +84,8 @@ export interface PageHost {
   /** Returns the function that closes the notice. */
   showNotice(notice: Notice): () => void;
   requestConfirmation(confirmation: Confirmation): Promise<boolean>;
+  /** Returns the version that the peer has announced to this tab, if any. It covers unloaded nodes. */
+  getAnnouncedVersion(): string | undefined;
   /** Returns the size of the selection if it may be deleted. If it is large, asks the user. */
   confirmDeletion(deletion: Deletion): Promise<DeletionSize | undefined>;
   /** Shows a conflict in the review panel. */

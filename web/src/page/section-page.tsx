@@ -256,6 +256,7 @@ export class SectionPage implements Page {
       {
         onUpdate: () => this.showState(),
         onRefusal: (message) => host.showNotice({ message, tone: "warning", key: "page" }),
+        getAnnouncedVersion: () => host.getAnnouncedVersion(),
         confirmDeletion: (deletion) => host.confirmDeletion(deletion),
       },
       {

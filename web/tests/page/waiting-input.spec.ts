@@ -1,5 +1,6 @@
 /** Input that waits for a table command has the same result as at once, whatever the user does next. */
 import type { Page } from "@playwright/test";
+import { holdReplies } from "../support/delays";
 import { expect, waitUntilSaved } from "../support/fixtures";
 import { expectOpenSection, getRow, pressKeys } from "../support/shell";
 import { test, type OpenSection } from "./open-section";
@@ -61,4 +62,24 @@ test("a cut behind a waiting Tab is refused", async ({ openSection }) => {
 
   await expect(section.page.getByTestId("notices")).toContainText("Nothing was cut");
   expect(await release()).toEqual(["40", "30"]);
+});
+
+test("a waiting column deletion in a partly loaded table runs before later keys", async ({
+  openSection,
+}) => {
+  const rows = Array.from({ length: 400 }, (_, index) => [`4${index}`, `b${index}`, `c${index}`]);
+  const section = await openSection(createTable(...rows));
+  const { page, peer } = section;
+  await section.selectText("4|0");
+  const { held, release } = await holdReplies(page, TABLE_EDITS, "edit");
+  await clickAction(page, "Delete column");
+  await held;
+
+  await clickAction(page, "Delete column");
+  await pressKeys(page, "Shift+Home", "7", "5");
+  release();
+
+  await waitUntilSaved(page);
+  const entries = (await peer.exportNodes()).filter(({ type }) => type === "entry");
+  expect(entries.slice(0, 3).map(({ text }) => text)).toEqual(["75", "c1", "c2"]);
 });

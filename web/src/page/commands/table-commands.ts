@@ -185,7 +185,12 @@ export function runTableAction(draft: Draft, action: TableAction): void {
 }
 
 /** A column command applies to each `tgroup` that is read under the same headings as `table`. */
-function addTableCommand(draft: Draft, table: PageNode, command: TableCommand): void {
+function addTableCommand(
+  draft: Draft,
+  table: PageNode,
+  command: TableCommand,
+  baseVersion?: string,
+): void {
   const groups = command.command.endsWith("Column") ? listAlignedGroups(draft.model, table) : [];
   const columnIndex = table.columns!.findIndex(({ id }) => id === command.column);
   // The peer would refuse the move, or lengthen it, only in the group with the merged cell.
@@ -209,7 +214,6 @@ function addTableCommand(draft: Draft, table: PageNode, command: TableCommand): 
     const row = listRows(draft.model, group)[0]?.id;
     return row ? { table: group.id, row, column: group.columns![columnIndex]!.id } : [];
   });
-  const baseVersion = draft.confirmedDeletion?.baseVersion;
   draft.addChange({
     kind: "table",
     table: table.id,
@@ -257,9 +261,10 @@ function deleteLines(draft: Draft, name: "deleteRow" | "deleteColumn", entry: No
   if (name === "deleteRow" && !requireLoadedSelection(draft)) return;
   const tables = [grid.table, ...listAlignedGroups(draft.model, grid.table)];
   const isPartlyLoaded = tables.some(({ id }) => !isLoaded(draft.model, id));
-  if (name === "deleteColumn" && isPartlyLoaded && !draft.confirmedDeletion) {
-    // Only a confirmed size has a base version that covers the unloaded rows. This one needs no dialog.
-    draft.unconfirmedDeletion = { nodeCount: 0, wordCount: 0, unloadedRoots: [] };
+  const deletesUnloadedCells = name === "deleteColumn" && isPartlyLoaded;
+  const baseVersion = deletesUnloadedCells ? draft.getAnnouncedVersion() : undefined;
+  if (deletesUnloadedCells && baseVersion === undefined) {
+    draft.refusal = "Nothing was deleted: the page is still loading. Try again.";
     return;
   }
   // The caret leaves first, or the page would report that its cell was deleted.
@@ -276,7 +281,7 @@ function deleteLines(draft: Draft, name: "deleteRow" | "deleteColumn", entry: No
       row: grid.rows[rowIndex]!.id,
       column: grid.table.columns![columnIndex]!.id,
     };
-    addTableCommand(draft, grid.table, command);
+    addTableCommand(draft, grid.table, command, baseVersion);
   }
 }
 

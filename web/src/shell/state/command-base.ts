@@ -53,6 +53,7 @@ export class CommandBase {
 /** Follows the version that the peer has announced to this tab. */
 export class CommandBases {
   private versions: string[] = [];
+  private hasFirstRead = false;
   private readonly firstRead = Promise.withResolvers<string>();
   /** The references are weak, so a cancelled command needs no cleanup. */
   private readonly openBases = new Set<WeakRef<CommandBase>>();
@@ -61,6 +62,7 @@ export class CommandBases {
     const loop = new RefreshLoop(async () => {
       const { baseVersion } = await api.requestJson<{ baseVersion: string }>("GET", "/version");
       this.addVersion(baseVersion);
+      this.hasFirstRead = true;
       this.firstRead.resolve(baseVersion);
     }, MIN_READ_INTERVAL_MILLIS);
     loop.requestRefresh();
@@ -90,6 +92,11 @@ export class CommandBases {
   addOwnEdit(edit: string): void {
     for (const base of this.listOpenBases()) base.ownEdits.push(edit);
     this.addVersion(edit);
+  }
+
+  /** The base of a command that runs at once. Undefined until the peer's first reply. */
+  getAnnouncedVersion(): string | undefined {
+    return this.hasFirstRead ? mergeVersions(this.versions) : undefined;
   }
 
   private async getVersion(): Promise<string> {

@@ -357,6 +357,7 @@ export class Workspace {
       },
       showNotice: (notice) => this.feedback.showNotice(notice),
       requestConfirmation: (confirmation) => this.feedback.requestConfirmation(confirmation),
+      getAnnouncedVersion: () => this.bases.getAnnouncedVersion(),
       confirmDeletion: async (deletion) => {
         const base = this.bases.beginCommand();
         const size = await measureDeletion(this.api, deletion);
