@@ -5,4 +5,4 @@
 - **Cause:** Caret and deletion keys were replayed on the browser's selection, which needs the focus. Opening a section and a cut assumed that they could first run all waiting input, which a table command blocks.
 - **Fix:** Without the focus, those keys are applied to the model. A section opens after the waiting input has run, and such a cut is refused.
 - **Test:** `waiting-input.spec.ts`.
-- **Limit:** Without the focus, a paragraph counts as one line for Home, End, Up and Down.
+- **Lines:** See [the later fix](unfocused-line-key-erases-paragraph.md).

@@ -4,7 +4,14 @@ import { holdReplies } from "../support/delays";
 import { expect, waitUntilSaved } from "../support/fixtures";
 import { expectOpenSection, getRow, pressKeys } from "../support/shell";
 import { test, type OpenSection } from "./open-section";
-import { clickAction, createTable, sendClipboardEvent } from "./support";
+import {
+  clickAction,
+  createParagraph,
+  createTable,
+  describeExport,
+  readTexts,
+  sendClipboardEvent,
+} from "./support";
 
 const TABLE_EDITS = "**/tables/*/edits";
 
@@ -83,3 +90,43 @@ test("a waiting column deletion in a partly loaded table runs before later keys"
   const entries = (await peer.exportNodes()).filter(({ type }) => type === "entry");
   expect(entries.slice(0, 3).map(({ text }) => text)).toEqual(["75", "c1", "c2"]);
 });
+
+const LONG_TEXT = `Open it. ${"Check each flange of the cooling line for rust. ".repeat(6)}Use 40 Nm.`;
+
+for (const keys of [
+  "Shift+End Delete",
+  "End End A",
+  "End Shift+Home Delete",
+  "ArrowDown Home A",
+  "Control+End ArrowUp A",
+  "Control+End Shift+Home Backspace",
+  "Control+End Control+Backspace A",
+  "Control+End Control+ArrowLeft A",
+  "Control+Delete A",
+]) {
+  test(`waiting ${keys} acts on a wrapped text without the focus as with it`, async ({
+    openSection,
+  }) => {
+    const caret = LONG_TEXT.replace("it.", "it|.");
+    const section = await openSection(createParagraph(LONG_TEXT));
+    const { page, peer, id } = section;
+    await section.selectText(caret);
+    await pressKeys(page, ...keys.split(" "));
+    await expect(page.locator("[data-text]")).not.toHaveText(LONG_TEXT);
+    await waitUntilSaved(page);
+    const expected = await describeExport(peer, id);
+    while ((await readTexts(page))[0] !== LONG_TEXT) await section.undoStep();
+    await section.selectText(caret);
+    await pressKeys(page, "x");
+    await waitUntilSaved(page);
+    const { held, release } = await holdReplies(page, "**/edits", "edit");
+    await pressKeys(page, "Control+z");
+    await held;
+
+    await pressKeys(page, ...keys.split(" "));
+    await focusSearch(page);
+    release();
+
+    await section.expectExport(...expected);
+  });
+}

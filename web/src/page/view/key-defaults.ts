@@ -1,6 +1,7 @@
 /** What the browser does by itself for a caret or deletion key, repeated for a deferred one. */
-import { clampOffset, isSameField, type Position } from "../model/anchors";
+import { isSameField, type Position } from "../model/anchors";
 import type { Editor } from "./editor";
+import { findAdjacentLinePosition, findLineBoundary, type LinePosition } from "./visual-lines";
 
 const MOVEMENTS: Record<string, { direction: string; granularity: string }> = {
   Backspace: { direction: "backward", granularity: "character" },
@@ -12,6 +13,9 @@ const MOVEMENTS: Record<string, { direction: string; granularity: string }> = {
   Home: { direction: "backward", granularity: "lineboundary" },
   End: { direction: "forward", granularity: "lineboundary" },
 };
+
+/** Where the latest key without the focus went. The model's caret lacks its side of a line wrap. */
+const latestTargets = new WeakMap<Editor, LinePosition>();
 
 /** Shift+Delete is not among them: it cuts, and the clipboard is writable only during the event. */
 export function hasKeyDefault({ key, shiftKey }: KeyboardEvent): boolean {
@@ -40,7 +44,7 @@ export function applyKeyDefault(editor: Editor, event: KeyboardEvent): void {
   else editor.flushInput();
 }
 
-/** Without the focus, the browser's selection is not the editor's. A field then counts as one line. */
+/** Without the focus, the browser's selection is not the editor's. */
 function applyToModel(
   editor: Editor,
   alteration: "move" | "extend" | "delete",
@@ -49,7 +53,11 @@ function applyToModel(
 ): void {
   const [caret, range] = [editor.caret, editor.getRange()];
   if (!caret || !range) return;
-  const target = findTarget(editor, caret, granularity, isForward);
+  const latest = latestTargets.get(editor);
+  const origin =
+    latest && isSameField(latest, caret) && latest.offset === caret.offset ? latest : caret;
+  const target = findTarget(editor, origin, granularity, isForward);
+  latestTargets.set(editor, target);
   if (alteration === "delete") {
     if (isSameField(target, caret))
       editor.typeText("", isForward ? [caret, target] : [target, caret]);
@@ -65,30 +73,35 @@ function applyToModel(
 
 function findTarget(
   editor: Editor,
-  caret: Position,
+  origin: LinePosition,
   granularity: string,
   isForward: boolean,
-): Position {
+): LinePosition {
+  const caret: Position = { node: origin.node, field: origin.field, offset: origin.offset };
   const { fields } = editor.index;
   const text = editor.getText(caret);
   const neighbor = fields[editor.index.indexOf(caret) + (isForward ? 1 : -1)];
   const edge = { ...caret, offset: isForward ? text.length : 0 };
-  if (granularity === "lineboundary") return edge;
+  if (granularity === "lineboundary") return findLineBoundary(editor, origin, isForward);
+  if (granularity === "line") return findAdjacentLinePosition(editor, origin, isForward);
   if (granularity === "documentboundary") {
     const { node, field, length } = fields.at(isForward ? -1 : 0)!;
     return { node, field, offset: isForward ? length : 0 };
   }
-  if (granularity === "line" || caret.offset === edge.offset) {
+  if (caret.offset === edge.offset) {
     if (!neighbor) return edge;
-    const { node, field, length } = neighbor;
-    const offset = granularity === "line" ? caret.offset : isForward ? 0 : length;
-    return { node, field, offset: clampOffset(editor.getText(neighbor), offset) };
+    return { node: neighbor.node, field: neighbor.field, offset: isForward ? 0 : neighbor.length };
   }
-  const segments = new Intl.Segmenter(undefined, {
-    granularity: granularity === "word" ? "word" : "grapheme",
-  }).segment(text);
-  const offsets = [...segments]
-    .filter(({ isWordLike = true }) => isWordLike)
+  const isWordKey = granularity === "word";
+  const segmenter = new Intl.Segmenter(undefined, { granularity: isWordKey ? "word" : "grapheme" });
+  const segments = [...segmenter.segment(text)];
+  const isPunctuation = (index: number) => /^\p{P}/u.test(segments[index]?.segment ?? "");
+  // As in the browser, a run of punctuation counts as a word.
+  const isSkipped = (index: number) =>
+    segments[index]!.segment.trim() === "" ||
+    (isPunctuation(index) && isPunctuation(index + (isForward ? 1 : -1)));
+  const offsets = segments
+    .filter((_, index) => !isWordKey || !isSkipped(index))
     .map(({ index, segment }) => (isForward ? index + segment.length : index));
   const offset = isForward
     ? offsets.find((each) => each > caret.offset)
