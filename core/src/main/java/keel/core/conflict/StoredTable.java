@@ -1,5 +1,7 @@
 package keel.core.conflict;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -9,8 +11,12 @@ import keel.core.InvalidOperationException;
 import keel.core.MergeRules;
 import keel.core.NodeView;
 import keel.core.paragraph.NodeViews;
+import keel.core.state.Entry.SlotRecord;
+import keel.core.state.EntryKind;
 import keel.core.state.Node;
 import keel.core.state.NodeSource;
+import keel.core.table.SlotRecords;
+import keel.core.table.TableAttributes;
 import keel.core.table.TableNodes;
 import keel.core.table.TableSource;
 import keel.core.tree.ChildLists;
@@ -24,6 +30,7 @@ final class StoredTable implements TableNodes {
 
   private final NodeSource nodes;
   private final Map<Id, List<Id>> selectedChildren = new HashMap<>(0);
+  private final LongSet selectedRowIds = new LongOpenHashSet(0);
 
   /** {@code node} is an entry or its row. */
   StoredTable(NodeSource nodes, Node node) {
@@ -44,6 +51,33 @@ final class StoredTable implements TableNodes {
     Node group = nodes.getOwner(row.placement);
     selectChildren(table, List.of(group));
     selectChildren(group, rows);
+    rows.forEach(each -> selectedRowIds.add(each.id));
+  }
+
+  /**
+   * The slot records of the row name such entries, however far above they start. A record that is
+   * no longer true is a conflict of its own span.
+   */
+  @Override
+  public List<Integer> listColumnsOfOmittedSpans(Id id) {
+    long rowId = nodes.sites.pack(id);
+    return selectedRowIds.contains(rowId)
+        ? nodes.getNode(rowId).<SlotRecord>getList(EntryKind.SLOT).stream()
+            .filter(record -> !SlotRecords.isReleased(record) && isOmittedSpan(record.entry()))
+            .map(record -> TableSource.getNumber(record.columns()))
+            .toList()
+        : List.of();
+  }
+
+  /** Returns whether {@code entryId} is an unpinned entry in an omitted row of the same group. */
+  private boolean isOmittedSpan(long entryId) {
+    Node entry = nodes.findVisibleNode(entryId);
+    Node entryRow = entry == null ? null : nodes.getParent(entry);
+    return entry != null
+        && entryRow != null
+        && !selectedRowIds.contains(entryRow.id)
+        && entryRow.placement.family() == row.placement.family()
+        && !RowCopies.hasAttribute(entry, TableAttributes.COLUMN::equals);
   }
 
   /**

@@ -16,6 +16,11 @@ public interface TableNodes {
 
   MergeRules getRules();
 
+  /** Returns the column numbers in {@code row} that unpinned entries of omitted rows span to. */
+  default List<Integer> listColumnsOfOmittedSpans(Id row) {
+    return List.of();
+  }
+
   /** The nodes of a whole document. */
   record OfDocument(DocumentView document) implements TableNodes {
     @Override

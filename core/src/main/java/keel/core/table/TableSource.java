@@ -223,12 +223,16 @@ public final class TableSource {
                   && copies.isCoveredFromAbove(
                       node, row, rows.reversed().stream().map(SourceRow::node)));
     }
+    List<Integer> spannedNumbers = document.listColumnsOfOmittedSpans(row.id());
+    spannedNumbers.forEach(number -> coveredUntil.merge(number, rowIndex, Math::max));
     // A row with an entry for every column was written without knowledge of a span above it.
     boolean isComplete =
-        nodes.stream()
-                .filter(node -> TableAttributes.getColumnId(node, TableAttributes.COLUMN) == null)
-                .count()
-            >= originalColumnCount;
+        spannedNumbers.isEmpty()
+            && nodes.stream()
+                    .filter(
+                        node -> TableAttributes.getColumnId(node, TableAttributes.COLUMN) == null)
+                    .count()
+                >= originalColumnCount;
     List<SourceEntry> entries = new ArrayList<>();
     int lastNumber = 0;
     for (NodeView node : nodes) {
