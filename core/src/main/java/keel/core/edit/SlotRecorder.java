@@ -14,6 +14,7 @@ import keel.core.DocumentView;
 import keel.core.Id;
 import keel.core.Operation;
 import keel.core.edit.context.EditContext;
+import keel.core.paragraph.NodeViews;
 import keel.core.state.Entry.SlotRecord;
 import keel.core.state.Entry.SlotRecord.Status;
 import keel.core.state.EntryKind;
@@ -21,6 +22,7 @@ import keel.core.state.Inverse;
 import keel.core.state.Node;
 import keel.core.state.NodeSource;
 import keel.core.state.PackedIds;
+import keel.core.table.ColumnPins;
 import keel.core.table.SlotRecords;
 import keel.core.table.Slots;
 import keel.core.table.SpanIds;
@@ -60,11 +62,29 @@ final class SlotRecorder {
   /** Call it after {@code operations}. It runs {@code textFinisher} before it reads a text. */
   void recordSlots(List<Operation> operations, Runnable textFinisher) {
     NodeSource before = edit.nodes.createSourceBeforeTransaction();
+    if (!operations.isEmpty() && operations.stream().allMatch(each -> isPin(each, before))) {
+      return; // Pins change no slot. A command saves many edits of them, and then has the records.
+    }
     ChangedSlots changes = new ChangedSlots(edit.nodes, before);
     if (!changes.rows.isEmpty() || !changes.entries.isEmpty()) {
       textFinisher.run();
       new Comparison(before, operations).recordChanges(changes);
     }
+  }
+
+  /** The pin of an entry's column can follow that of its last column in the next edit. */
+  private boolean isPin(Operation operation, NodeSource before) {
+    if (!(operation instanceof Operation.SetAttribute change)
+        || change.value() == null
+        || !change.name().startsWith(TableAttributes.PREFIX)) {
+      return false;
+    }
+    Node former = before.findVisibleNode(edit.sites.pack(change.node()));
+    return former != null
+        && ColumnPins.isPin(
+            change.name(),
+            NodeViews.getAttributes(former).keySet(),
+            Set.of(TableAttributes.COLUMN));
   }
 
   /** The author of such an operation has not chosen what it does to the slots of a merged cell. */

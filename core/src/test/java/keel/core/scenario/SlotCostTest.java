@@ -10,10 +10,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Map;
 import java.util.function.IntFunction;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import keel.core.Id;
 import keel.core.NodeContent;
 import keel.core.Operation;
+import keel.core.table.command.TablePlan;
+import keel.core.table.command.TablePlanner;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -56,6 +59,37 @@ class SlotCostTest {
     long largeCount = WorkCounter.measureWork(work, 4 * ROW_COUNT).callCount();
     double maxGrowth = work.name().endsWith("IN_A_SMALL_CELL") ? 1.5 : 5;
     assertThat((double) largeCount / smallCount).isLessThan(maxGrowth);
+  }
+
+  /** Each returns the measured action for {@code rowCount} rows of two-row cells and a tall one. */
+  enum TallCellWork implements IntFunction<Runnable> {
+    COLUMN_DELETION,
+    CONFLICTS;
+
+    @Override
+    public Runnable apply(int rowCount) {
+      Peer peer = TallCellTest.createTable(rowCount, 0, rowCount, true);
+      if (this == CONFLICTS) {
+        peer.apply(new Operation.SetAttribute(getRow(peer, 3), "condition", "H-101"));
+        return () -> peer.document.listConflicts();
+      }
+      TablePlan plan =
+          new TablePlanner(peer.document, peer.document.getRootId(), peer.random)
+              .planDeleteColumn(1);
+      return () -> {
+        // A peer saves the pins in edits of bounded size.
+        plan.pins().stream().gather(Gatherers.windowFixed(64)).forEach(peer::commitEdit);
+        peer.commitEdit(plan.changes());
+      };
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void workBesideATallCellIsLinear(TallCellWork work) throws ClassNotFoundException {
+    long smallCount = WorkCounter.measureWork(work, ROW_COUNT).callCount();
+    long largeCount = WorkCounter.measureWork(work, 4 * ROW_COUNT).callCount();
+    assertThat((double) largeCount / smallCount).isLessThan(5);
   }
 
   @Test
