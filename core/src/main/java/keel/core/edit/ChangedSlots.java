@@ -4,6 +4,8 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
+import keel.core.Operation;
+import keel.core.paragraph.TextMembers;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.Node;
@@ -31,6 +33,7 @@ final class ChangedSlots {
   private final NodeSource before;
   private final LongSet rowIds = new LongOpenHashSet(0);
   private final LongSet visitedIds = new LongOpenHashSet();
+  private final LongSet textMemberIds = new LongOpenHashSet(0);
 
   ChangedSlots(NodeTable nodes, NodeSource before) {
     this.nodes = nodes;
@@ -57,6 +60,69 @@ final class ChangedSlots {
         addAllRows(node);
       }
     }
+  }
+
+  /**
+   * A text is stored in its family, which is the only touched node. The part that shows it, or the
+   * node that it is joined to, can be in any entry.
+   */
+  void addChangedTexts(List<Operation> operations) {
+    boolean hasUnnamedTexts = false;
+    for (Operation operation : operations) {
+      switch (operation) {
+        case Operation.Splice splice -> addTextHost(nodes.sites.pack(splice.node()));
+        case Operation.AddMark mark -> addTextHost(nodes.sites.pack(mark.node()));
+        case Operation.RemoveMark mark -> addTextHost(nodes.sites.pack(mark.node()));
+        case Operation.Undo _,
+            Operation.Revert _,
+            Operation.Resolve _,
+            Operation.ResolveText _,
+            Operation.Replace _ ->
+            hasUnnamedTexts = true;
+        default -> {}
+      }
+    }
+    if (hasUnnamedTexts) {
+      for (Node family : List.copyOf(nodes.getTouchedNodes())) {
+        Node former = NodeTable.getBefore(family);
+        if (former != null
+            && (former.hasKind(EntryKind.TEXT_BOUNDARY) || former.hasKind(EntryKind.JOIN))) {
+          TextMembers.listChanged(former, family, nodes.sites).forEach(this::addTextHost);
+        }
+      }
+    }
+  }
+
+  /** Adds the entries around the visible node that shows the text of {@code memberId}. */
+  private void addTextHost(long memberId) {
+    Node member = textMemberIds.add(memberId) ? nodes.findFetchedNode(memberId) : null;
+    if (member == null) {
+      return;
+    }
+    if (member.state.isVisible()) {
+      addEnclosingEntries(member);
+      return;
+    }
+    Node family = nodes.findFetchedNode(member.textFamily);
+    for (Entry.Join join :
+        family == null ? List.<Entry.Join>of() : family.<Entry.Join>getList(EntryKind.JOIN)) {
+      Node target = join.member() == memberId ? nodes.findFetchedNode(join.family()) : null;
+      if (target != null) {
+        addTextHost(findMemberBefore(target, join.nextMember()));
+      }
+    }
+  }
+
+  /** Returns the last member of {@code family} if it has no {@code nextMember}. */
+  private static long findMemberBefore(Node family, long nextMember) {
+    long member = family.id;
+    for (Entry.Boundary boundary : family.getBoundaries(EntryKind.TEXT_BOUNDARY)) {
+      if (boundary.member() == nextMember) {
+        break;
+      }
+      member = boundary.member();
+    }
+    return member;
   }
 
   private void addEnclosingEntries(@Nullable Node start) {

@@ -66,6 +66,7 @@ final class SlotRecorder {
       return; // Pins change no slot. A command saves many edits of them, and then has the records.
     }
     ChangedSlots changes = new ChangedSlots(edit.nodes, before);
+    changes.addChangedTexts(operations);
     if (!changes.rows.isEmpty() || !changes.entries.isEmpty()) {
       textFinisher.run();
       new Comparison(before, operations).recordChanges(changes);
