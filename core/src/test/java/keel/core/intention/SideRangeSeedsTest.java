@@ -108,6 +108,11 @@ class SideRangeSeedsTest {
   }
 
   @Test
+  void restoredPartOfAnUndoneSplitKeepsALaterMark() {
+    assertHistoriesPass(WorkloadType.TYPED_CONDITIONS, ClockMode.OFFLINE, 1108212);
+  }
+
+  @Test
   void nodeThatTwoUndosShowUnderAMarkIsListed() {
     assertHistoriesPass(WorkloadType.CONDITIONS, ClockMode.OFFLINE, 509905);
   }

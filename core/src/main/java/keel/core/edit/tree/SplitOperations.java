@@ -133,6 +133,9 @@ public final class SplitOperations {
     if (node.isUndonePart()) {
       Node host = findHost(node.getSplitKind(), nodes.resolveUndonePart(node));
       insertBoundary(node);
+      if (host.state == NodeState.LIVE) {
+        new AttributeCopier(edit, host).copyChangesSinceUndo(node);
+      }
       crossings.removeKnownChildren(host, node);
       // No part inherits the deletion of an empty host, and an undo cannot merge it into that host.
       if (!host.state.isVisible() && node.state == NodeState.LIVE) {
