@@ -49,7 +49,7 @@ The workload `typed_conditions` is new. In both workloads a word now counts as s
 | A change that had seen content at another position inside its subtree excused the lower marks of the new one. | 5 of 20,000 | It excuses only marks at its own depth or above. |
 | The split of a joined text, or the undo of a split, closed a conflict. | 12 of 20,000 | The unreviewed record. |
 | A mark of the paragraph itself hid that it had been moved from under the mark of its words. | 2 of 50,000 | Records also have the conditions of the ancestors alone. |
-| A mark counted as having seen a split that its author saw undone, and that a concurrent edit kept. | 1 of 50,000 | Its scope covers the undo. |
+| A mark counted as having seen a split that its author saw undone, and that a concurrent edit kept or redid. | 3 of 80,000 | Its scope covers the undo. |
 | A dismissal was a fingerprint, which a split or an erased word changes. | by reading | A dismissal is a change record. |
 
 A move out of a concurrently marked section wins, with no conflict: its words have the hulls for which they were written. Finding it would need a read of each node's former ancestors.

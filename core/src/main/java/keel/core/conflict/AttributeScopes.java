@@ -179,9 +179,13 @@ public final class AttributeScopes {
         .toArray();
   }
 
+  /** Returns false for a part that the author saw undone, so that its redo copies the change. */
   private static boolean isUnseenPart(
       NodeSource nodes, Node node, Entry.CrossingContext scope, Node part) {
-    return listUnseenParts(nodes, node, scope).stream().anyMatch(each -> each.id == part.id);
+    return (!part.isPart()
+            || Joins.wasJoined(nodes, part)
+            || !PackedIds.isCovered(part.id, scope.context()))
+        && listUnseenParts(nodes, node, scope).stream().anyMatch(each -> each.id == part.id);
   }
 
   private static boolean isAcknowledged(Node part, Entry scope) {
@@ -330,10 +334,7 @@ public final class AttributeScopes {
     return parts.subList(1, parts.size());
   }
 
-  /**
-   * A concurrent edit can keep a split that the author of {@code scope} saw undone. A redo copies
-   * the attributes itself.
-   */
+  /** A concurrent edit can keep or redo a split that the author of {@code scope} saw undone. */
   private static boolean hasSeenBoundary(
       Entry.CrossingContext scope, Node family, Entry.Boundary boundary) {
     long part = boundary.member();
@@ -347,9 +348,7 @@ public final class AttributeScopes {
                             && PackedIds.isCovered(undo.id(), context))
             || family.<Entry.Boundary>getList(boundary.kind()).stream()
                 .anyMatch(
-                    copy ->
-                        copy.member() == part
-                            && (copy.owner() == part || PackedIds.isCovered(copy.id(), context))));
+                    copy -> copy.member() == part && PackedIds.isCovered(copy.id(), context)));
   }
 
   /** Returns the joins to {@code member}, in effect or not. */

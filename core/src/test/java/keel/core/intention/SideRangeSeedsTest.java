@@ -93,7 +93,8 @@ class SideRangeSeedsTest {
 
   @Test
   void markOfASplitThatWasUndoneButStaysIsListed() {
-    assertHistoriesPass(WorkloadType.TYPED_CONDITIONS, ClockMode.LIVE, 901336);
+    assertHistoriesPass(WorkloadType.TYPED_CONDITIONS, ClockMode.LIVE, 901336, 1201792);
+    assertHistoriesPass(WorkloadType.CONDITIONS, ClockMode.LIVE, 1205970);
   }
 
   @Test
