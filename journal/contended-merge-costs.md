@@ -48,7 +48,8 @@ A typist's entry for each winner of a range had added 25% to the edits of 30 aut
 | 100, 100, 500, 2,000 | 13.2 | 9.4 | 6.3 | 3.3 | 868 | 650 |
 | 120, 960, 500, 3,000 | 38.5 | 28.9 | 17.7 | 8.6 | 991 | 976 |
 
-**The cost** is later pruning, so a record can be larger between two cleanups.
+**The cost** is later pruning, so a record can be larger between two cleanups. The run with 250 documents in one heap of 6 GB, which had just fitted before, ran out of memory with all changes.
+It had passed with the new share and the columns alone (12.6 to 5.4 MB compressed). The heap of one peer was not measured.
 
 ### Why the edits are not linear
 
