@@ -93,7 +93,8 @@ public final class JoinTarget implements CheckpointDownload.Target {
       }
       missing.removeSuffix(edit.site(), edit.firstCounter() - 1);
     }
-    return EditHistory.writeAfterFirstGap(disk, missing, edits);
+    return Failures.decode(
+        "the received history", () -> EditHistory.writeAfterFirstGap(disk, missing, edits));
   }
 
   /** The manual is committed, so only a new start can go on after a failure. */
