@@ -10,6 +10,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.SplittableRandom;
+import keel.core.EmptyNodeStore;
 import keel.core.Id;
 import keel.core.NodeView;
 import keel.core.Operation;
@@ -120,6 +123,26 @@ class SplitReuseTest {
     assertThat(
             SourceFixture.printText(SourceFixture.reimportArchive(document, directory, "a.dita")))
         .endsWith("Reuse 1. " + expected);
+  }
+
+  @Test
+  void rangeThatIsSetLaterWithoutSeeingAMoveHasTheNote() throws IOException {
+    String body =
+        "<ol><li id='s'>Stop</li><li>Lock</li><li id='o'>Open</li></ol><ul><li>Log</li></ul>"
+            + "<p>Reuse</p><ol><li conref='#a/s'/></ol>";
+    Path file = SourceFixture.writeSources(directory, "a.dita", formatTopic("a", body));
+    Document mover = Document.open(EmptyNodeStore.INSTANCE, 1, new SplittableRandom(1));
+    Document reuser = Document.open(EmptyNodeStore.INSTANCE, 2, new SplittableRandom(2));
+    Operation insert = new Operation.Insert(null, Position.LAST, Formats.importFile(file).root());
+    reuser.integrate(List.of(applyEdit(mover, insert)));
+    List<Id> items = listIds(mover, "li");
+    Operation move = new Operation.Move(items.get(1), listIds(mover, "ul").get(0), Position.LAST);
+    Operation reuse = new Operation.SetAttribute(items.getLast(), "conrefend", "#a/o");
+    reuser.prepareEdit("", List.of(reuse), 1_000_000).commit();
+
+    reuser.integrate(List.of(applyEdit(mover, move)));
+
+    assertThat(printText(reuser)).contains("[moved out of the reused range: 1 item]");
   }
 
   @ParameterizedTest

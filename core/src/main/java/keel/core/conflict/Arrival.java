@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 import keel.core.Conflict;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
@@ -22,6 +23,7 @@ import keel.core.state.SiteTable;
 import keel.core.state.Text;
 import keel.core.table.TableSource;
 import keel.core.text.Words;
+import keel.core.tree.ChildLists;
 import keel.core.tree.Joins;
 import keel.core.tree.TextSlice;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +60,22 @@ public record Arrival(Kind kind, Node node, LongList ids, List<ConditionRecord> 
       }
     }
     return arrivals;
+  }
+
+  /** Returns whether each id of each arrival in the visible subtree of {@code root} passes. */
+  public static boolean testSubtree(NodeSource nodes, Node root, LongPredicate test) {
+    for (LongArrayList stack = LongArrayList.of(root.id); !stack.isEmpty(); ) {
+      Node node = nodes.findVisibleNode(stack.popLong());
+      if (node != null) {
+        for (Arrival arrival : listArrivals(nodes, Joins.listMembers(nodes, node))) {
+          if (!arrival.ids.longStream().allMatch(test)) {
+            return false;
+          }
+        }
+        ChildLists.pushChildren(node, stack);
+      }
+    }
+    return true;
   }
 
   /** Returns whether {@code node} was put at its position, and not created with its parent. */

@@ -142,11 +142,18 @@ public class CachingView extends StateView {
     return result;
   }
 
-  /** Returns whether {@code moved} got its position after {@code holder} got its {@code name}. */
-  public final boolean isMovedSinceAttribute(Id moved, Id holder, String name) {
-    long timestamp = lookUp(moved).placement.timestamp();
+  /**
+   * Returns whether the site that has positioned {@code moved} has since set the attribute {@code
+   * name} of {@code holder}. A later timestamp of another site proves no knowledge of the move.
+   */
+  public final boolean isAttributeSetAfterMove(Id moved, Id holder, String name) {
+    long moveId = lookUp(moved).placement.id();
     return lookUp(holder).getValues(EntryKind.ATTRIBUTE).stream()
-        .noneMatch(value -> value.name().equals(name) && value.timestamp() > timestamp);
+        .anyMatch(
+            value ->
+                value.name().equals(name)
+                    && PackedIds.getSiteIndex(value.origin()) == PackedIds.getSiteIndex(moveId)
+                    && value.origin() > moveId);
   }
 
   /** Returns false unless an edit has changed the conditions of the subtree of {@code id}. */

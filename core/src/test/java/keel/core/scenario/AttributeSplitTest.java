@@ -160,6 +160,25 @@ class AttributeSplitTest {
   }
 
   @Test
+  void undoLeavesAndListsAPartThatAColleagueHasWrittenInOrMoved() {
+    for (Consumer<Peer> work :
+        List.<Consumer<Peer>>of(
+            peer -> peer.spliceText("t", 0, 0, "Lock it. "), peer -> peer.moveNode("t", "R", 0))) {
+      List<Peer> peers = Scenario.createPeers(TREE, 2);
+      Peer marker = peers.getFirst();
+      marker.setAttribute("a", "condition", "diesel");
+      Id removal = marker.setAttribute("a", "condition", null);
+      Peer.synchronize(peers);
+      peers.getLast().splitText("a", "Vent", "t");
+      work.accept(peers.getLast());
+      Peer.synchronize(peers);
+      marker.undoEdit(removal);
+      assertThat(marker.getNode("t").attributes()).doesNotContainKey("condition");
+      assertThat(marker.describeConflicts()).containsExactly("concurrent_split:a");
+    }
+  }
+
+  @Test
   void undoThatMissesAConcurrentPartIsListed() {
     List<Peer> peers = Scenario.createPeers(TREE, 2);
     Id change = peers.getFirst().setAttribute("a", "condition", "diesel");

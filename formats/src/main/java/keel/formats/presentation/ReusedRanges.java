@@ -53,8 +53,8 @@ public final class ReusedRanges {
 
   /**
    * Returns the nodes that were imported in the range of {@code reference}, which begins at {@code
-   * start}, or split off one of those, and have been moved to another parent since its {@code
-   * conrefend} was set.
+   * start}, or split off one of those, and have been moved to another parent, unless their mover
+   * has then set its {@code conrefend}.
    */
   static List<NodeView> listDepartedNodes(ManualTree tree, NodeView reference, NodeView start) {
     String endUri = reference.attributes().getOrDefault("conrefend", "");
@@ -67,7 +67,7 @@ public final class ReusedRanges {
     Set<Id> printed = new HashSet<>(range);
     return document.listCreatedSiblings(start.id(), end, range).stream()
         .filter(id -> !printed.contains(id))
-        .filter(id -> document.isMovedSinceAttribute(id, reference.id(), "conrefend"))
+        .filter(id -> !document.isAttributeSetAfterMove(id, reference.id(), "conrefend"))
         .map(tree::getNode)
         .filter(node -> !Objects.equals(start.parent(), node.parent()))
         .filter(node -> tree.listPath(node).stream().noneMatch(step -> printed.contains(step.id())))

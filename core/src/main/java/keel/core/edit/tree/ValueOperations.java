@@ -7,8 +7,10 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.LongPredicate;
+import keel.core.conflict.Arrival;
 import keel.core.conflict.AttributeScopes;
 import keel.core.conflict.ConditionPath;
+import keel.core.conflict.ConditionRecord;
 import keel.core.edit.context.BoundaryCopies;
 import keel.core.edit.context.EditContext;
 import keel.core.paragraph.NodeViews;
@@ -156,7 +158,17 @@ public final class ValueOperations {
             .filter(
                 part -> part.getFamily(part.getSplitKind()) == node.getFamily(part.getSplitKind()))
             .filter(part -> !AttributeScopes.listDifferences(node, part).contains(name))
+            .filter(part -> Arrival.testSubtree(edit.nodes, part, id -> isUndoable(node, id)))
             .toList();
+  }
+
+  /** Returns false for what a colleague has written or moved since the change of {@code node}. */
+  private boolean isUndoable(Node node, long id) {
+    return id == node.id
+        || edit.isByUndoingAuthor(id)
+        || edit.requestingAuthor.test(id)
+        || ConditionRecord.listRecords(node, ConditionRecord.Kind.CHANGE).stream()
+            .anyMatch(change -> change.coversId(id));
   }
 
   /**
