@@ -75,8 +75,10 @@ The state does not say whether the marker had seen that content.
 ## Left
 
 - A key that names only a `revision`, as the editor's do, counts as typed under the marks that its peer has when it is saved.
-- A mark's record stays behind when its content is split off concurrently. If that mark had been restored while another author removed it, the content has the hulls for which it was written, with no conflict (1 of 70,000 histories).
-- If a part that lacks a concurrent mark is joined and separated again, its conflict is closed. The undo of its split then gives it the mark (1 of 70,000 histories).
+- A mark's record stays behind when its content is split off concurrently. If that mark had been restored while another author removed it, the content has the hulls for which it was written, with no conflict (seed 509593).
+- [An edit and its undo close a conflict](bugs/undone-edit-closes-hull-conflict.md), and [disjoint marks are none](bugs/disjoint-marks-omit-text.md).
+- A mark keeps a split whose undo is concurrent. If the marked part is split and marked again, that ends, and the second part takes the first mark (seed 1406314).
+- If a part that lacks a concurrent mark is joined and separated again, its conflict is closed. The undo of its split then gives it the mark (seed 905264).
 
 ## A step that leaves a reused range
 

@@ -114,6 +114,12 @@ class SideRangeSeedsTest {
   }
 
   @Test
+  @ExpectedToFail(value = "the second mark releases the split", symptom = "unseen condition")
+  void splitStaysIfItsMarkedFirstPartIsSplitAndMarkedAgainDuringItsUndo() {
+    assertHistoriesPass(WorkloadType.CONDITIONS, ClockMode.LIVE, 1406314);
+  }
+
+  @Test
   void nodeThatTwoUndosShowUnderAMarkIsListed() {
     assertHistoriesPass(WorkloadType.CONDITIONS, ClockMode.OFFLINE, 509905);
   }
