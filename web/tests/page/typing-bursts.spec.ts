@@ -404,6 +404,27 @@ test("a phrase continues in its own side after the merge between two words", asy
   expect(sides.toSorted()).toEqual(["Set 120 Nm.", "Set 80 or 975 Nm."]);
 });
 
+test("a space after a caret movement merges no deferred number before the next word", async ({
+  openRemoteTypists,
+}) => {
+  const [ann, bo] = await openRemoteTypists("Use 40 Nm.");
+  const node = await bo.peer.findNodeId("Use 40 Nm.");
+  await setDeferralAge(ann.page, 7000);
+  await bo.peer.api.setOnline(false);
+  await ann.selectText("Use 40| Nm.");
+  await ann.typeKeys(" ");
+  await waitUntilSaved(ann.page);
+  await bo.peer.submitEdit("Bo", { op: "text", node, offset: 4, delete: 2, insert: "60" });
+  await bo.peer.api.setOnline(true);
+  await expect(ann.page.getByTestId("page-wait")).not.toBeEmpty();
+
+  await ann.typeKeys("max");
+  await advanceClock(ann.page, 6000);
+
+  await expect(ann.page.locator(".page-conflict-badge")).toBeVisible();
+  expect((await ann.listSides()).toSorted()).toEqual(["Use 40 max Nm.", "Use 60 Nm."]);
+});
+
 test("a user who only deletes gets a colleague's edit between two words", async ({
   openRemoteTypists,
 }) => {
