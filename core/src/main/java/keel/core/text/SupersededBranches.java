@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import keel.core.Hashes;
-import keel.core.MergeRules;
 import keel.core.WorkScope;
 import keel.core.state.PackedIds;
 
@@ -20,15 +19,13 @@ final class SupersededBranches {
 
   private final List<Cell> hunk;
   private final List<Branch> branches;
-  private final MergeRules rules;
   private final List<KnownChange> changes;
   private final BitSet remaining = new BitSet();
   private final BitSet testedHeads = new BitSet();
   private final BitSet intactHeads = new BitSet();
 
-  private SupersededBranches(List<Cell> hunk, List<Branch> branches, MergeRules rules) {
+  private SupersededBranches(List<Cell> hunk, List<Branch> branches) {
     this.hunk = hunk;
-    this.rules = rules;
     this.branches = new ArrayList<>(branches);
     remaining.set(0, branches.size());
     // The changes that the same heads have seen share one entry, as no rule tells them apart.
@@ -49,8 +46,8 @@ final class SupersededBranches {
   }
 
   /** Returns the other branches. The rules apply from the most certain to the least. */
-  static List<Branch> removeFrom(List<Cell> hunk, List<Branch> branches, MergeRules rules) {
-    SupersededBranches finder = new SupersededBranches(hunk, branches, rules);
+  static List<Branch> removeFrom(List<Cell> hunk, List<Branch> branches) {
+    SupersededBranches finder = new SupersededBranches(hunk, branches);
     // An older version remains if the newer one cannot be shown as it is.
     boolean areAllIntact =
         hunk.stream().noneMatch(cell -> cell.isStoredBreak() || cell.kind == Cell.Kind.GAP);
@@ -175,12 +172,11 @@ final class SupersededBranches {
   }
 
   private boolean hasDisputedRestoration(Branch first, Branch second) {
-    return rules.compareTo(MergeRules.FORMAT_5) >= 0
-        && hunk.stream()
-            .anyMatch(
-                cell ->
-                    cell.hasDisputedRestoration(first, second)
-                        || cell.hasDisputedRestoration(second, first));
+    return hunk.stream()
+        .anyMatch(
+            cell ->
+                cell.hasDisputedRestoration(first, second)
+                    || cell.hasDisputedRestoration(second, first));
   }
 
   private boolean hasHiddenWord(Branch branch, Branch other) {
