@@ -32,6 +32,8 @@ the [docs](../README.md) describe the present product. Notes on single faults ar
 - [Conflicts within one word](word-conflicts.md)
 - [Word import](word-import.md)
 - [Content that arrives under a concurrent hull mark](conditions.md)
+- [A last check of merged cells](slot-records.md)
+- [A redo against a concurrent revert](reversals.md)
 - [A last check of the text merge](last-check.md)
 - [Bursts of typing](typing-bursts.md)
 - [Withdrawals: what a delayed request knows of an undo](withdrawals.md)
@@ -63,6 +65,8 @@ the [docs](../README.md) describe the present product. Notes on single faults ar
 - [The speed of a merge inside one peer](merge-speed.md)
 - [The costs of a contended paragraph](contended-paragraph-costs.md)
 - [The record of a contended paragraph](contended-record.md)
+- [Merges and cleanups of a paragraph under overload](contended-merge-costs.md)
+- [Why overloaded peers did not recover](overload.md)
 - [The cost of an edit in a long paragraph](paragraph-cost.md)
 - [CPU time of a receiver and of an idle peer](receiver-cpu.md)
 - [Requests on a small heap](request-memory.md)
@@ -147,6 +151,7 @@ the [docs](../README.md) describe the present product. Notes on single faults ar
 - [The baseline](baseline.md)
 - [What the fixes of 0.5.0 cost, and what they left](costs-of-0.5.0.md)
 - [How the end-to-end benchmark measures](benchmark-method.md)
+- [Fault runs of 0.5.0](fault-runs-0.5.0.md)
 - [Measuring sites](sites-measurement.md)
 - [A black-box history checker](checker-design.md)
 - [Measurements of the first release](first-release-measurements.md)
