@@ -21,6 +21,6 @@ a release of format 4 holds its merged texts in its own edit, so it needs no ear
 
 ## A difference in the draft
 
-Without that content, 22 of 14,845 histories still differed from 0.4.0 with the rule limited. Of the nine that were read, one has an intended new conflict.
-In eight, a mark or a part of one is missing from the shown text or from a side, beside a text conflict across a join. Those were not traced; one begins with the commit
-"Index the cells and marks of a hunk once for all branches". There is no test yet.
+Without that content, 22 of 14,845 histories still differed from 0.4.0 with the rule limited. One was traced to an intended change of the merge, and one was not read.
+The other 20 agree again if `HunkMarks` compares a mark with the removed cells of every family, as 0.4.0 did. Mostly a side now omits another version's mark,
+as intended, but [a mark can be lost](bugs/conflict-across-join-loses-mark.md).
