@@ -3,7 +3,6 @@ package keel.core.conflict;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -223,6 +222,10 @@ final class SlotConflicts {
     List<Node> rows = new ArrayList<>();
     int count = marginRowCount;
     Node previous = start;
+    // The entries of these spans are out of reach, and StoredTable stands in for them.
+    Node distant =
+        direction > 0 ? null : ChildLists.findSibling(nodes, start, -SpanRows.MAX_GAP_LENGTH - 1);
+    IntSet distantSpans = distant == null ? IntSet.of() : listSpans(distant);
     for (Node row = ChildLists.findSibling(nodes, start, direction);
         row != null;
         row = ChildLists.findSibling(nodes, row, direction)) {
@@ -230,7 +233,9 @@ final class SlotConflicts {
       if (rows.size() >= count
           && (direction > 0
               || rows.size() >= SpanRows.MAX_GAP_LENGTH
-              || Collections.disjoint(spans, listSpans(previous)))) {
+              || listSpans(previous)
+                  .intStream()
+                  .noneMatch(each -> spans.contains(each) && !distantSpans.contains(each)))) {
         break;
       }
       if (row.type.equals("row")) {

@@ -64,13 +64,15 @@ class SlotCostTest {
   /** Each returns the measured action for {@code rowCount} rows of two-row cells and a tall one. */
   enum TallCellWork implements IntFunction<Runnable> {
     COLUMN_DELETION,
-    CONFLICTS;
+    CONFLICTS,
+    CONFLICTS_WITHOUT_IT;
 
     @Override
     public Runnable apply(int rowCount) {
-      Peer peer = TallCellTest.createTable(rowCount, 0, rowCount, true);
-      if (this == CONFLICTS) {
-        peer.apply(new Operation.SetAttribute(getRow(peer, 3), "condition", "H-101"));
+      Peer peer =
+          TallCellTest.createTable(rowCount, 0, this == CONFLICTS_WITHOUT_IT ? 1 : rowCount, true);
+      if (this != COLUMN_DELETION) {
+        applyPlan(peer, planner -> planner.planInsertColumn(3));
         return () -> peer.document.listConflicts();
       }
       TablePlan plan =
@@ -90,6 +92,14 @@ class SlotCostTest {
     long smallCount = WorkCounter.measureWork(work, ROW_COUNT).callCount();
     long largeCount = WorkCounter.measureWork(work, 4 * ROW_COUNT).callCount();
     assertThat((double) largeCount / smallCount).isLessThan(5);
+  }
+
+  @Test
+  void tallCellAddsLittleToTheCheckOfTheCellsBesideIt() throws ClassNotFoundException {
+    long tallCount = WorkCounter.measureWork(TallCellWork.CONFLICTS, ROW_COUNT).callCount();
+    long plainCount =
+        WorkCounter.measureWork(TallCellWork.CONFLICTS_WITHOUT_IT, ROW_COUNT).callCount();
+    assertThat((double) tallCount / plainCount).isLessThan(3);
   }
 
   @Test
