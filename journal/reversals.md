@@ -14,7 +14,7 @@ Ben reverts Ann's edit while she undoes and redoes it. Her redo writes a new del
 
 ## Design
 
-Each undo, redo or revert leaves a record on the nodes whose position, label or attribute it has changed. It names the original edit, which the record of an undone undo passes on,
+Each undo, redo or revert leaves a record on the nodes whose position, label, attribute or [mark](bugs/redo-cancels-revert-of-markup.md) it has changed. It names the original edit, which the record of an undone undo passes on,
 and replaces the records of that edit that it saw. Two with opposite parity are therefore concurrent. They are a `concurrent_undo` conflict if both of these hold:
 
 - The node shows the result of one of them, which is known by a hash.

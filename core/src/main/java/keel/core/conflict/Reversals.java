@@ -24,14 +24,36 @@ public final class Reversals {
   /** The {@link Reversal#property} of a deletion, insert, move, split or join. */
   public static final String POSITION = "";
 
+  private static final String MARK_PREFIX = "#";
+
   private Reversals() {}
+
+  /** Returns the same name for each mark with the format and the ends of {@code markup}. */
+  public static String getProperty(Entry.Markup markup, SiteTable sites) {
+    long range = Hashes.combine(hashKey(markup.first(), sites), hashKey(markup.last(), sites));
+    long format = Hashes.combine(markup.type().hashCode(), markup.attributes().hashCode());
+    return MARK_PREFIX + Long.toHexString(Hashes.combine(range, format));
+  }
+
+  /** Hashes the id of a mark, which is stored in the text family of {@code node}, or returns 0. */
+  public static long hashProperty(NodeSource nodes, Node node, String property) {
+    if (!property.startsWith(MARK_PREFIX)) {
+      return hashOwnProperty(node, property, nodes.sites);
+    }
+    return nodes.getTextFamily(node).<Entry.Markup>getList(EntryKind.MARK).stream()
+        .filter(markup -> getProperty(markup, nodes.sites).equals(property))
+        .map(markup -> nodes.sites.unpack(markup.id()))
+        .mapToLong(id -> Hashes.combine(id.site(), id.counter()))
+        .max()
+        .orElse(0);
+  }
 
   public static String getProperty(Entry.Value value) {
     return "=" + value.name();
   }
 
   /** Returns a hash that is equal on all peers. Reads no other node. */
-  public static long hashProperty(Node node, String property, SiteTable sites) {
+  private static long hashOwnProperty(Node node, String property, SiteTable sites) {
     if (!property.equals(POSITION)) {
       String name = property.substring(1);
       return node.getValues(name.isEmpty() ? EntryKind.LABEL : EntryKind.ATTRIBUTE).stream()
@@ -47,10 +69,12 @@ public final class Reversals {
       return 1;
     }
     Id family = sites.unpack(node.placement.family());
-    int[] key = node.placement.key();
     return Hashes.combine(
-        Hashes.combine(family.site(), family.counter()),
-        Hashes.combine(sites.getSite(OrderKeys.getSiteIndex(key)), OrderKeys.getOffset(key)));
+        Hashes.combine(family.site(), family.counter()), hashKey(node.placement.key(), sites));
+  }
+
+  private static long hashKey(int[] key, SiteTable sites) {
+    return Hashes.combine(sites.getSite(OrderKeys.getSiteIndex(key)), OrderKeys.getOffset(key));
   }
 
   /** Reads no other node. */
@@ -63,11 +87,11 @@ public final class Reversals {
 
   /** Returns the sides of one conflict for each edit, unless an ancestor lists that edit. */
   static List<List<Conflict.Side>> findConflictSides(NodeSource nodes, Node node) {
-    List<List<Reversal>> pairs = listOverriddenPairs(node, nodes.sites);
+    List<List<Reversal>> pairs = listOverriddenPairs(nodes, node);
     for (Node ancestor = pairs.isEmpty() ? null : nodes.getParent(node);
         ancestor != null && !pairs.isEmpty();
         ancestor = nodes.getParent(ancestor)) {
-      for (List<Reversal> listed : listOverriddenPairs(ancestor, nodes.sites)) {
+      for (List<Reversal> listed : listOverriddenPairs(nodes, ancestor)) {
         pairs.removeIf(pair -> pair.getFirst().edit() == listed.getFirst().edit());
       }
     }
@@ -77,7 +101,7 @@ public final class Reversals {
   }
 
   /** Returns for each edit the reversal that is in effect, and one that it has overridden. */
-  private static List<List<Reversal>> listOverriddenPairs(Node node, SiteTable sites) {
+  private static List<List<Reversal>> listOverriddenPairs(NodeSource nodes, Node node) {
     List<List<Reversal>> pairs = new ArrayList<>(0);
     List<Reversal> all = node.getList(EntryKind.REVERSAL);
     for (Reversal shown : all) {
@@ -86,7 +110,9 @@ public final class Reversals {
         if (areOpposite(shown, other)
             && (other.depth() - Math.max(shown.baseDepth(), other.baseDepth())) % 2 != 0
             && shown.resultHash() != other.resultHash()
-            && shown.resultHash() == hashProperty(node, shown.property(), sites)
+            // A reversal removes only the marks that it saw, so a missing mark overrides nothing.
+            && (shown.resultHash() != 0 || !shown.property().startsWith(MARK_PREFIX))
+            && shown.resultHash() == hashProperty(nodes, node, shown.property())
             && pairs.stream().noneMatch(pair -> pair.getFirst().edit() == shown.edit())) {
           pairs.add(List.of(shown, other));
         }

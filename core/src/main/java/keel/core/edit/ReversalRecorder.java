@@ -12,6 +12,7 @@ import keel.core.edit.context.EditContext;
 import keel.core.state.Entry.Reversal;
 import keel.core.state.EntryKind;
 import keel.core.state.Inverse;
+import keel.core.state.KeyRange;
 import keel.core.state.Node;
 import keel.core.state.NodeTable;
 import keel.core.state.PackedIds;
@@ -46,7 +47,16 @@ final class ReversalRecorder {
       return;
     }
     undoneEdit = edit.sites.pack(undone);
+    boolean hasOnlyMarks =
+        inverses.stream()
+            .allMatch(
+                each ->
+                    each instanceof Inverse.RevertMark
+                        || each instanceof Inverse.RevertEntry(_, Reversal _, _));
     for (Inverse inverse : inverses) {
+      if (hasOnlyMarks && inverse instanceof Inverse.RevertMark mark) {
+        formerHashes.computeIfAbsent(createMarkProperty(mark), this::hashProperty);
+      }
       if (inverse instanceof Inverse.RevertEntry(long node, Reversal reversal, _)) {
         undoneReversals
             .computeIfAbsent(new Property(node, reversal.property()), _ -> new ArrayList<>(1))
@@ -86,8 +96,8 @@ final class ReversalRecorder {
         continue;
       }
       for (Reversal each : listReversals(node)) {
-        if (Reversals.hashProperty(former, each.property(), edit.sites)
-            != Reversals.hashProperty(node, each.property(), edit.sites)) {
+        if (Reversals.hashProperty(edit.nodes, former, each.property())
+            != Reversals.hashProperty(edit.nodes, node, each.property())) {
           edit.removeEntry(node.id, each.id());
         }
       }
@@ -131,14 +141,29 @@ final class ReversalRecorder {
   }
 
   private long hashProperty(Property property) {
-    return Reversals.hashProperty(edit.nodes.getNode(property.node), property.name, edit.sites);
+    return Reversals.hashProperty(edit.nodes, edit.nodes.getNode(property.node), property.name);
+  }
+
+  /** The record is on the paragraph in which the mark starts, as that lists the conflict. */
+  private Property createMarkProperty(Inverse.RevertMark mark) {
+    long member =
+        KeyRange.findOwner(
+            edit.nodes.getNode(mark.node()),
+            EntryKind.TEXT_BOUNDARY,
+            mark.markup().first(),
+            edit.sites);
+    return new Property(
+        edit.nodes.isVisible(member) ? member : mark.node(),
+        Reversals.getProperty(mark.markup(), edit.sites));
   }
 
   private static List<Reversal> listReversals(Node node) {
     return node.getList(EntryKind.REVERSAL);
   }
 
-  /** Returns null for a text or mark, whose redo restores the characters that a revert names. */
+  /**
+   * Returns null for a text and its marks, as a redo restores the characters that a revert names.
+   */
   private static @Nullable String findProperty(Inverse inverse) {
     return switch (inverse) {
       case Inverse.RevertValues(_, var before, var after) ->

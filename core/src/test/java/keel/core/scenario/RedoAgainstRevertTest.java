@@ -38,6 +38,17 @@ class RedoAgainstRevertTest {
     SECTION_SPLIT(peer -> peer.splitNode("S", "b", "U")),
     JOIN(peer -> peer.joinText("b", "a")),
     TEXT(peer -> peer.replaceText("b", " the", "")),
+    MARK(peer -> peer.addMark("b", "the", "emphasis")),
+    MARK_IN_A_PART(
+        peer -> {
+          peer.splitText("b", "the", "d");
+          return peer.addMark("d", "line", "emphasis");
+        }),
+    MARK_REMOVAL(
+        peer -> {
+          peer.addMark("b", "the", "emphasis");
+          return peer.removeMark("b", "the", "emphasis");
+        }),
     ATTRIBUTE(peer -> peer.setAttribute("b", "condition", "H-101")),
     ATTRIBUTE_CHANGE(
         peer -> {
@@ -133,6 +144,23 @@ class RedoAgainstRevertTest {
   }
 
   @Test
+  void paragraphOfARedoneMarkHasTheConflictUntilTheMarkIsRemoved() {
+    List<Peer> peers = Scenario.createPeers(TREE, 2);
+    Peer peer = peers.getFirst();
+    Id edit = Command.MARK_IN_A_PART.action.apply(peer);
+    Peer.synchronize(peers);
+    peers.getLast().revertEdits(edit);
+    peer.undoEdit(peer.undoEdit(edit));
+    Peer.synchronize(peers);
+    assertThat(peer.describeConflicts()).containsExactly("concurrent_undo:d");
+
+    peer.removeMark("d", "line", "emphasis");
+    assertThat(peer.describeConflicts()).isEmpty();
+    peer.addMark("d", "line", "emphasis");
+    assertThat(peer.describeConflicts()).isEmpty();
+  }
+
+  @Test
   void undoneEditConflictsWithNoReversalOfAnEqualOne() {
     Scenario.parseTree(TREE)
         .editOffline(peer -> peer.undoEdit(peer.deleteNode("b")))
@@ -170,7 +198,8 @@ class RedoAgainstRevertTest {
     List<Object> nodes = new ArrayList<>();
     peer.document.walkSubtree(
         peer.document.getRootId(),
-        (node, depth) -> nodes.add(List.of(depth, node.label(), node.text(), node.attributes())));
+        (node, depth) ->
+            nodes.add(List.of(depth, node.label(), node.text(), node.marks(), node.attributes())));
     return nodes.toString();
   }
 }
