@@ -5,6 +5,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
@@ -82,10 +83,8 @@ public final class ExchangeImporter {
     // Its own file confirms nothing to a device.
     boolean isOwnFile = writer.equals(peer.callTask(peer.access()::getDeviceKey).getId());
     boolean isLatest = !isOwnFile && recordReport(fileId, writer, report);
-    requirePredecessors(
-        writerName,
-        report,
-        EditRanges.readRange(new ByteReader(Encodings.readField(introduction))));
+    EditRange range = EditRanges.readRange(new ByteReader(Encodings.readField(introduction)));
+    HistoryOrder order = new HistoryOrder(requirePredecessors(writerName, report, range));
 
     boolean hasNewEdits = !holdsVersion(report.version());
     int pictureCount = 0;
@@ -95,8 +94,8 @@ public final class ExchangeImporter {
       Part part = new Part(Encodings.readField(reader), Encodings.readField(reader));
       switch (type) {
         case INTRODUCTION -> throw new MalformedDataException("it has a second introduction");
-        case DIFFERENCE -> mergeDifference(DifferenceParts.decodePart(part));
-        case HISTORY -> storeHistory(DifferenceParts.decodeHistory(part));
+        case DIFFERENCE -> mergeDifference(DifferenceParts.decodePart(part), order);
+        case HISTORY -> storeHistory(DifferenceParts.decodeHistory(part), order);
         case BLOB -> {
           Blob blob =
               Blob.fromContent(
@@ -141,8 +140,8 @@ public final class ExchangeImporter {
         });
   }
 
-  /** Each edit of the writer that the file omits may be a cause of those that it has. */
-  private void requirePredecessors(String writerName, DeviceReport report, EditRange range)
+  /** Returns the writer's edits that the file omits; each may be a cause of those that it has. */
+  private Version requirePredecessors(String writerName, DeviceReport report, EditRange range)
       throws ExchangeFileException {
     Counters required = Counters.copyOf(report.version());
     range.to().forEachSite((site, _) -> required.setCounter(site, range.from().getCounter(site)));
@@ -152,18 +151,23 @@ public final class ExchangeImporter {
           "the file builds on edits that this device lacks, so none is merged. Import it on the device that it was written for; or write a file for %s, which imports it and then writes one for this device"
               .formatted(writerName));
     }
+    return required;
   }
 
   /** One at a time, since the next one may depend on it. */
-  private void mergeDifference(Difference difference) {
+  private void mergeDifference(Difference difference, HistoryOrder order) {
     peer.awaitTask(() -> peer.replicator().importDifference(difference));
-    if (!awaitVersion(EditRanges.computeRange(difference).to())) {
+    Version end = EditRanges.computeRange(difference).to();
+    if (!awaitVersion(end)) {
       throw new MalformedDataException("some of its edits could not be merged");
     }
+    order.addDifference(end);
   }
 
-  private void storeHistory(HistoryPart part) {
-    if (peer.callTask(peer.replica()::hasHistory)) {
+  private void storeHistory(HistoryPart part, HistoryOrder order) {
+    List<EditRange> gaps = peer.callTask(peer.replica()::listHistoryGaps);
+    if (gaps.isEmpty()
+        || !order.admitRecord(EditRanges.computeRange(new Difference.Edits(part.edits())), gaps)) {
       return;
     }
     if (part.followsMissingEdits()) {
