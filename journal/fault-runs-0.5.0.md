@@ -8,3 +8,46 @@
 2. At 500 and 1,500 edits a second, does the backlog shrink from the end of the load, and is every acknowledged edit in the final export?
 3. After the fix for [small compositions](bugs/small-compositions-overload-1000-peers.md), do repeated heals of 60,000 edits still overload them?
 4. Does the fault run of 150 peers on shared Wi-Fi still pass on the changed code, and how long does a heavy shift of the usual mix take there?
+
+## 1,000 peers: no run has passed
+
+The layout of [Measuring sites](sites-measurement.md), with tracing, and `keel-check record --seed 1000 --export-count 8`. From about second 70 to 142 there was 2% loss between the sites;
+the two machines of each site with the most crossing bytes were silenced, lost power and were restarted; and the sites were cut off from each other for 40 s. Each commit ran once, on other virtual machines.
+
+| 100 edits a second, and 300 during faults | `79f4cb5a` | `d6efa5cb` | `7a489b31` |
+| --- | --- | --- | --- |
+| Acknowledged edits | 26,884 | 29,539 | 29,572 |
+| P1, on the final export | Passed | Passed | Passed |
+| P2, identical exports in 10 s | **Not shown** | **Failed:** 17.7 s | **Failed:** 26.4 s, and 9 exports timed out |
+| The last merge on the 49 faster machines; on the slowest | | 6.4 s; 14.8 s | 9.1 s; 23.7 s |
+
+The first run's checker reported 13.7 s, but the real heal came 7.2 s after its schedule, when the load had already stopped. So its 6.5 s do not compare with the others, and it is not known whether the changes for [overload](overload.md) made this case worse.
+
+Both times the slowest machine was one that had been restarted, with 20 cold JVMs on 8 cores. In the last run it lost a quarter of its time to its host, and its peers **accepted 2,515 links in 75 s**, while they dialed 63.
+Each link is a TLS handshake on the event loop. The likely cause, which is not tested: healthy peers take a stalling peer for missing, and their dials keep it stalling. The report of busy neighbours did not end that.
+
+| 500 edits a second, and 1,500 during faults | `79f4cb5a` | `8a9ce68f` | `d6efa5cb` |
+| --- | --- | --- | --- |
+| Distinct versions, some time after the load | 1,000 after 165 s | 985 after 180 s | 146 after 200 s |
+
+None converged, so no export was checked for lost edits. The last run's disks, of 400 MB a peer, were full from 255 s after the load; it had 460 requests that failed P5. [Overload](overload.md) has the causes.
+
+## 150 peers on shared Wi-Fi
+
+Commit `e9bf65f4`, with the [earlier method](where-the-time-goes-0.5.0.md#method). The fault run **passed**, with 64,923 acknowledged edits and identical exports 6.0 s after the heal. It checked no replay of events.
+
+| Heavy shift, one heal each | Keystrokes | Usual mix |
+| --- | --- | --- |
+| Slowest peer; target 10 s | **29.5 s** | **40.8 s** |
+| Median peer; slowest desk | 4.2 s; 10.0 s | 7.2 s; 12.3 s |
+| MB to a laptop | 8.0 | 13.8 |
+| Until every peer had the history | 114 s | 298 s |
+
+All exports were identical, with every acknowledged edit. With keystrokes, the median laptop had merged after 12 s. The two slowest had lost 65 and 41% of their busy time to their hosts since they started.
+`ac9325e8` had needed 19 to 22 s on other machines; the commits did not alternate, so a regression is not excluded.
+
+## One machine
+
+- `keel-check run --seed 30811 --peers 30 --nodes 100000 --rate 600 --rounds 7` on `f2e1e797` **failed P2:** two of seven heals took 14.9 s, and some exports timed out. No edit of 230,797 was lost or doubled.
+  Other work raised the load average to 200, so the run on an idle machine is still missing. So is one on an aged manual.
+- `keel-simulate --seed 73000000 --seeds 100000` on `4c0fea35`: [four seeds failed](bugs/four-simulator-seeds-fail.md). The slowest convergence took 7.3 s.
