@@ -204,7 +204,9 @@ public final class EditDecoder extends ByteEntryDecoder {
   @Override
   long[] readHeadContext() {
     int count = readCount();
-    if (count == 0 || input.getArray()[input.getPosition()] != EditEncoder.CONTEXT_COLUMNS) {
+    if (count == 0
+        || !input.hasRemaining()
+        || input.getArray()[input.getPosition()] != EditEncoder.CONTEXT_COLUMNS) {
       return sortIds(readIds(count));
     }
     input.advance(1);
