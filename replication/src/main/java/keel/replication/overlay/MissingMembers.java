@@ -40,7 +40,13 @@ final class MissingMembers {
   /** The peers of a large group together probe other zones about once in this time. */
   private static final long GROUP_INTERVAL_MILLIS = 125;
 
-  /** In a larger group, the peers that have no known route out let the others link first. */
+  /** They probe one member of their own zone about once in this time. */
+  private static final long MEMBER_INTERVAL_MILLIS = 500;
+
+  /**
+   * A larger group shares its probes, and the peers that have no known route out let the others
+   * link first.
+   */
   private static final int SMALL_GROUP_KEY_COUNT = 20;
 
   /** About the time until all peers know of a new link between two trees. */
@@ -84,7 +90,12 @@ final class MissingMembers {
   void updateAbsences() {
     long now = context.getMillis();
     for (Member member : overlay.table.getMembers()) {
-      member.absentMillis = isAbsent(member) ? Math.min(member.absentMillis, now) : Long.MAX_VALUE;
+      boolean isAbsent = isAbsent(member);
+      if (!isAbsent && member.absentMillis != Long.MAX_VALUE && distances.isInOwnZone(member)) {
+        // Otherwise each peer whose probe has failed would link to a member that has returned.
+        member.isUnreachable &= member.isLost;
+      }
+      member.absentMillis = isAbsent ? Math.min(member.absentMillis, now) : Long.MAX_VALUE;
     }
     severalZonesMillis = reachable.hasSeveralZones() ? now : severalZonesMillis;
     farLinkMillis = context.neighbors.stream().anyMatch(Connection::isFar) ? now : farLinkMillis;
@@ -106,6 +117,25 @@ final class MissingMembers {
     return member.absentMillis <= context.getMillis() - minMillis && isAbsent(member);
   }
 
+  boolean isLargeGroup() {
+    return reachable.getKeyCount() > SMALL_GROUP_KEY_COUNT;
+  }
+
+  /**
+   * Draws whether this peer may probe the near {@code member} in the next {@code intervalMillis},
+   * so that the probes of the whole group do not grow with its size.
+   *
+   * @param isContact whether this peer may be the only one that can dial the address
+   */
+  boolean drawTurn(Member member, boolean isContact, long intervalMillis) {
+    long periodMillis = MEMBER_INTERVAL_MILLIS * (reachable.getKeyCount() - SMALL_GROUP_KEY_COUNT);
+    return !isLargeGroup()
+        || (isContact
+            && isMissing(member)
+            && context.getMillis() - member.dialedMillis >= CONTACT_INTERVAL_MILLIS)
+        || context.random.nextLong(periodMillis) < intervalMillis;
+  }
+
   /**
    * Returns whether to link to the far {@code member}, which has answered a probe. At the end of a
    * partition every peer's probe is answered, and a few links are enough.
@@ -116,7 +146,7 @@ final class MissingMembers {
     }
     long now = context.getMillis();
     if (hasRouteOut()
-        || reachable.getKeyCount() <= SMALL_GROUP_KEY_COUNT
+        || !isLargeGroup()
         || (now >= redialMillis && now < redialMillis + FAR_DEADLINE_MILLIS)) {
       return true;
     }

@@ -34,6 +34,9 @@ final class SimulatedPeer extends SimulatedProcess implements AddressStore, Repl
   int connectCount;
   int helloCount;
 
+  /** The links, dialed or accepted, on which a neighbour has answered a version exchange. */
+  final Set<Link> exchangedLinks = new HashSet<>();
+
   /** The requests for state that have reached other peers. */
   int stateRequestCount;
 
@@ -130,6 +133,9 @@ final class SimulatedPeer extends SimulatedProcess implements AddressStore, Repl
       peer.stateRequestCount += request.readByte() == TransferKind.STATE.ordinal() ? 1 : 0;
     }
     helloCount += type == MessageType.HELLO ? 1 : 0;
+    if (type == MessageType.SUMMARY) {
+      exchangedLinks.add(link);
+    }
     if (type == MessageType.HEARTBEAT) {
       recordRole(link, new ByteReader(frame, 1, frame.length));
     }
