@@ -8,6 +8,7 @@
 2. At 500 and 1,500 edits a second, does the backlog shrink from the end of the load, and is every acknowledged edit in the final export?
 3. After the fix for [small compositions](bugs/small-compositions-overload-1000-peers.md), do repeated heals of 60,000 edits still overload them?
 4. Does the fault run of 150 peers on shared Wi-Fi still pass on the changed code, and how long does a heavy shift of the usual mix take there?
+5. Do the first two runs pass once a restarted peer accepts a bounded number of links?
 
 ## 1,000 peers: no run has passed
 
