@@ -1,12 +1,31 @@
 # Four of 100,000 simulator seeds fail
 
-- **Found by:** `keel-simulate --seed 73000000 --seeds 100000`.
-- **State:** Open, and not diagnosed. The checker may be wrong in the first three. No fix has been tried, and no case has been shown on real peers.
+- **Found by:** `keel-simulate --seed 73000000 --seeds 100000`. The checkers were right in all four, against a first guess.
 
-| Seed | Violation | What its trace has |
-| --- | --- | --- |
-| 73006032, 73044754 | P6: a node is deleted, although nobody deleted it after its move | The second has joins, restores and undos on three peers. |
-| 73095795 | P4: the deletion of a node leaves its child live | The child had been moved into the new part of a split, which was then undone. Another peer had joined the split paragraph. |
-| 73072796 | P3: the archive has an edit before two of its causes | A log and its mirror were both damaged, and the peer then installed a checkpoint. |
+## An undone restore reveals a move into a deleted section (73006032, 73044754; P6)
 
-- **Test:** `SimulationTest` has each as an expected failure. A change of the protocol draws the seeds anew, so reduce them to scenarios first.
+- **Symptom:** Ann restores X while Ben moves it into S, and the restore wins. Cal sees both, and deletes S, which does not contain X. Ann undoes her restore without having seen the move. X is then in S, and deleted.
+- **Cause:** Cal's context covered Ben's move. The undo of a move leaves an undo marker, which protects against such a deletion. The undo of a restore left one only if its author saw a move behind it.
+- **Fix:** It leaves the marker unless that would itself show the node, which needs a deletion of an ancestor that does not name it.
+  The marker alone hid `changed_order` conflicts, as it counted as a reordering on purpose (`InheritedTargetOrderTest`). So the node also gets an order entry that covers it.
+- **Left:** That exception: the restored node was inserted concurrently with the deletion of its section. A marker there would need a delete marker too, and the node would no longer return with its section.
+- **Test:** `UndoAgainstDeletionTest`.
+
+## The deletion of a retained, undone part (73095795; P4)
+
+- **Symptom:** A move into the second part of a split was rejected as a cycle. The undo of the split ended the cycle, so the part was shown as retained, with that child. Deleting it left the child, and deleted the second half of another paragraph.
+- **Cause:** Any request that named an undone part was taken to have raced with the undo, and repeated the split.
+- **Fix:** The deletion of a retained, undone part deletes its children, unless its `base.version` lacks the undo.
+- **Test:** `UndoAgainstDeletionTest`.
+
+## A salvaged edit is archived before its causes (73072796; P3)
+
+- **Symptom:** Damage covered remote edits and a local one. Their effects returned in a checkpoint, and the archive stored the local one first.
+- **Cause:** The next local record names only the previous local edit and what followed it. That suffices to wait, but was also used to split the history gap, as if it had no other causes.
+- **Fix:** Such a barrier is unordered unless what it names reaches back before the damage. The salvaged edits then enter the archive after the history of the lost ones, and stay in their salvage file until then.
+- **Test:** `SalvagedOrderTest`, for every subset of three damaged records.
+
+## Siblings
+
+`TreeHistoryTest` runs only tree operations and undos on five nodes, under the same checkers, without disks or a network.
+Drawing nodes uniformly found nothing in 30,000 histories. Naming the previous edit's node again found 6 in 150,000, all with the first two causes.

@@ -10,9 +10,9 @@ import java.util.random.RandomGenerator;
 import keel.core.Edit;
 import keel.core.Id;
 import keel.core.InvalidOperationException;
-import keel.core.NodeView;
 import keel.core.Operation;
 import keel.core.document.Document;
+import keel.simulator.LocalEditChecker.EditEffects;
 import keel.storage.EditReceipt;
 import keel.storage.Replica;
 import keel.storage.StorageException;
@@ -210,23 +210,13 @@ final class Clients {
     if (after == null) {
       // The edit is logged, but its effect is unknown, so it may have removed any node.
       Set<Id> nodes = before.tree().nodesById().keySet();
-      addRecord(peer, request, edit, before, List.of(), List.of(), nodes);
+      addRecord(peer, request, edit, before, new EditEffects(List.of(), List.of(), nodes));
       return;
     }
-    List<Id> created = new ArrayList<>();
-    for (NodeView node : after.nodes()) {
-      if (node.id().site() == edit.site() && node.id().counter() >= edit.firstCounter()) {
-        created.add(node.id());
-      }
-    }
-    Set<Id> removed =
-        localEditChecker.checkRemovedNodes(edit.getId(), request.operation, before.tree(), after);
-    List<Id> moved = new ArrayList<>();
+    EditEffects effects =
+        localEditChecker.checkEdit(
+            edit, request.operation, before.tree(), after, simulation.ledger);
     switch (request.operation) {
-      case Operation.Move move when after.isLive(move.node()) -> moved.add(move.node());
-      case Operation.Delete delete -> removed.add(delete.node());
-      case Operation.Split split -> simulation.ledger.addPart(created.getFirst(), split.node());
-      case Operation.SplitText split -> simulation.ledger.addPart(created.getFirst(), split.node());
       case Operation.Undo undo ->
           simulation.countBranch(
               peer.ownEdits.contains(undo.edit())
@@ -235,7 +225,7 @@ final class Clients {
       case Operation.Dismiss _ -> simulation.countBranch(Branch.CONFLICT_DISMISSED);
       default -> {}
     }
-    addRecord(peer, request, edit, before, created, moved, removed);
+    addRecord(peer, request, edit, before, effects);
     peer.acceptTree(after);
   }
 
@@ -244,9 +234,7 @@ final class Clients {
       Request request,
       Edit edit,
       SafetyChecker.Observation before,
-      List<Id> created,
-      List<Id> moved,
-      Set<Id> removed) {
+      EditEffects effects) {
     int index = simulation.ledger.getEditCount();
     if (simulation.isTracing()) {
       String text = request.operation.toString();
@@ -261,9 +249,9 @@ final class Clients {
             request.key,
             request.disk,
             before.edits(),
-            created,
-            moved,
-            removed,
+            effects.created(),
+            effects.moved(),
+            effects.removed(),
             before.tree(),
             request.operation instanceof Operation.Undo undo ? undo.edit() : null));
     peer.ownEdits.add(edit.getId());

@@ -1,10 +1,13 @@
 package keel.simulator;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import keel.core.Edit;
 import keel.core.Id;
 import keel.core.NodeView;
 import keel.core.Operation;
@@ -14,6 +17,9 @@ import keel.core.Operation;
  * passes this check may excuse a missing node in the check of P6.
  */
 final class LocalEditChecker {
+  /** The components of an {@link EditRecord} that have these names. */
+  record EditEffects(List<Id> created, List<Id> moved, Set<Id> removed) {}
+
   /** For each edit, the nodes that it named, created, moved, removed, restored or filled. */
   private final Map<Id, Set<Id>> affectedNodesByEdit = new HashMap<>();
 
@@ -26,8 +32,29 @@ final class LocalEditChecker {
   private final Map<Id, Id> partsBySplit = new HashMap<>();
   private final Set<Id> undoneParts = new HashSet<>();
 
+  /** Also adds the part of a split to {@code ledger}. */
+  EditEffects checkEdit(
+      Edit edit, Operation operation, TreeView before, TreeView after, Ledger ledger) {
+    List<Id> created = new ArrayList<>();
+    for (NodeView node : after.nodes()) {
+      if (node.id().site() == edit.site() && node.id().counter() >= edit.firstCounter()) {
+        created.add(node.id());
+      }
+    }
+    Set<Id> removed = checkRemovedNodes(edit.getId(), operation, before, after);
+    List<Id> moved = new ArrayList<>();
+    switch (operation) {
+      case Operation.Move move when after.isLive(move.node()) -> moved.add(move.node());
+      case Operation.Delete delete -> removed.add(delete.node());
+      case Operation.Split split -> ledger.addPart(created.getFirst(), split.node());
+      case Operation.SplitText split -> ledger.addPart(created.getFirst(), split.node());
+      default -> {}
+    }
+    return new EditEffects(created, moved, removed);
+  }
+
   /** Returns the nodes that were live in {@code before} and are not in {@code after}. */
-  Set<Id> checkRemovedNodes(Id edit, Operation operation, TreeView before, TreeView after) {
+  private Set<Id> checkRemovedNodes(Id edit, Operation operation, TreeView before, TreeView after) {
     Set<Id> removed = new HashSet<>();
     for (NodeView node : before.nodes()) {
       if (before.isLive(node.id()) && !after.isLive(node.id())) {

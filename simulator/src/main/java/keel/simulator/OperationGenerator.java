@@ -97,7 +97,7 @@ public record OperationGenerator(RandomGenerator random, List<String> insertions
     return elements.get(random.nextInt(elements.size()));
   }
 
-  private @Nullable Operation createTreeOperation(Document document, TreeView tree, NodeView node) {
+  @Nullable Operation createTreeOperation(Document document, TreeView tree, NodeView node) {
     Id id = node.id();
     int kind = random.nextInt(20);
     if (kind < 9) {

@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import keel.core.Id;
 import keel.core.NodeState;
 import keel.core.document.Document;
@@ -13,12 +14,12 @@ final class SafetyChecker {
   /** The edits that a peer shows, and its tree. */
   record Observation(BitSet edits, TreeView tree, long treeHash) {}
 
-  private final Simulation simulation;
+  private final Consumer<Branch> branchCounter;
   private final Ledger ledger;
   private final Map<BitSet, Observation> firstObservations = new HashMap<>();
 
-  SafetyChecker(Simulation simulation, Ledger ledger) {
-    this.simulation = simulation;
+  SafetyChecker(Consumer<Branch> branchCounter, Ledger ledger) {
+    this.branchCounter = branchCounter;
     this.ledger = ledger;
   }
 
@@ -75,7 +76,7 @@ final class SafetyChecker {
       }
     }
     if (tree.nodes().stream().anyMatch(node -> node.state() == NodeState.RETAINED)) {
-      simulation.countBranch(Branch.NODE_RETAINED);
+      branchCounter.accept(Branch.NODE_RETAINED);
     }
   }
 

@@ -63,7 +63,7 @@ public final class Simulation {
     network = new SimulatedNetwork(seed);
     random = network.random.split();
     settings = Settings.draw(random, peerCount);
-    checker = new SafetyChecker(this, ledger);
+    checker = new SafetyChecker(this::countBranch, ledger);
     for (int index = 0; index < settings.peerCount(); index++) {
       machines.add(new Machine(this, index));
     }

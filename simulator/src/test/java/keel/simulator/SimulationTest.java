@@ -6,10 +6,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.EnumSet;
 import java.util.Set;
-import keel.testing.ExpectedToFail;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class SimulationTest {
   private static final int THREAD_COUNT = Math.min(4, Runtime.getRuntime().availableProcessors());
@@ -64,25 +61,6 @@ class SimulationTest {
   @Test
   void editsSurviveAnOldCopyOverAJoinerWhoseSourceIsLost() throws InterruptedException {
     assertThat(new SeedRange(430043586, 1, 0).run(1).failures().values()).isEmpty();
-  }
-
-  @ParameterizedTest
-  @ValueSource(longs = {73006032, 73044754})
-  @ExpectedToFail(symptom = "P6: .* nobody deleted it after its move")
-  void movedNodeSurvivesADeletionThatHasNotSeenItsMove(long seed) throws InterruptedException {
-    assertThat(new SeedRange(seed, 1, 0).run(1).failures().values()).isEmpty();
-  }
-
-  @Test
-  @ExpectedToFail(symptom = "P4: Delete.* has left node .* live")
-  void deletionAfterAnUndoneSplitRemovesItsSubtree() throws InterruptedException {
-    assertThat(new SeedRange(73095795, 1, 0).run(1).failures().values()).isEmpty();
-  }
-
-  @Test
-  @ExpectedToFail(symptom = "P3: .* stores edit 19 before")
-  void salvagedEditsAreArchivedInCausalOrder() throws InterruptedException {
-    assertThat(new SeedRange(73072796, 1, 0).run(1).failures().values()).isEmpty();
   }
 
   /** Another JVM has other identity hash codes, and another iteration order of immutable sets. */

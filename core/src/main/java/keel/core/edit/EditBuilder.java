@@ -60,6 +60,7 @@ import keel.core.table.command.RestoredSpans;
 import keel.core.table.command.SpanDivider;
 import keel.core.table.command.TableSummaries;
 import keel.core.text.Words;
+import keel.core.tree.ChildLists;
 import keel.core.tree.Joins;
 import keel.core.tree.TreeResolver;
 import keel.core.tree.TreeSummary;
@@ -250,7 +251,7 @@ public final class EditBuilder {
         }
       }
       case Operation.Move move -> moveNode(move);
-      case Operation.Delete delete -> deletes.deleteNode(getActiveNode(delete.node()));
+      case Operation.Delete delete -> deleteNode(edit.getNode(delete.node()));
       case Operation.Restore restore -> {
         Node node = getActiveNode(restore.node());
         List<Id> restoredEntries =
@@ -317,6 +318,16 @@ public final class EditBuilder {
               .forEach(step -> applyOperation(author, step));
     }
     workspace.tree().resolve();
+  }
+
+  /** A retained part of an undone split shows only its children, so its former content stays. */
+  private void deleteNode(Node node) {
+    if (node.state == NodeState.RETAINED && splits.isSeenUndone(node)) {
+      ChildLists.getVisibleChildren(edit.nodes, node)
+          .forEach(child -> deleteNode(edit.nodes.getNode(child)));
+    } else {
+      deletes.deleteNode(splits.activatePart(node));
+    }
   }
 
   /** Values that leave their table are moved too, so they survive a deletion of their column. */

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongPredicate;
+import keel.core.NodeState;
 import keel.core.state.EntryKind;
 import keel.core.state.Node;
 import keel.core.state.NodeOutline;
@@ -140,6 +141,15 @@ public final class Deletions {
     return Arrays.stream(descend(findReaching(nodes, parent), node))
         .flatMap(deletion -> deletion.markers().stream())
         .anyMatch(marker -> isSelected.test(marker.id()));
+  }
+
+  /** Returns whether {@code node} would keep its state if it got a new undo marker. */
+  public static boolean isUnaffectedByUndo(NodeSource nodes, Node node) {
+    return node.state == NodeState.LIVE
+        || isDeletedDirectly(node)
+        || Arrays.stream(findReaching(nodes, node))
+            .flatMap(deletion -> deletion.markers().stream())
+            .anyMatch(marker -> marker.namesNode(node.id));
   }
 
   /** Returns whether the markers that apply to {@code node} itself delete it. */

@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.function.Predicate;
 import keel.core.Edit;
 import keel.core.EditRange;
+import keel.core.FixedVersion;
 import keel.core.Version;
 import keel.storage.checkpoint.ReplyIndex;
 import keel.storage.disk.Disk;
@@ -49,9 +50,14 @@ final class LogSalvage {
 
   private final SiteRanges intactEdits = new SiteRanges();
 
+  /** The edits before the first log, or none if they are unknown. */
+  private final SiteRanges earlierEdits;
+
   /** {@code version} holds the edits before {@code firstLog}; it is null if they are unknown. */
   LogSalvage(Disk disk, int deviceId, long firstLog, @Nullable Version version) throws IOException {
     endDigest = version == null ? 0 : version.getDigest();
+    earlierEdits =
+        version == null ? new SiteRanges() : SiteRanges.subtract(version, FixedVersion.EMPTY);
     long expectedSequence = firstLog;
     for (FileNames.Numbered file : FileNames.listNumbered(disk, FileNames.Kind.LOG)) {
       if (file.number() >= firstLog) {
@@ -67,6 +73,7 @@ final class LogSalvage {
 
   /** Reads the one log or mirror that has the content {@code bytes}. */
   LogSalvage(byte[] bytes, LogFormat format) {
+    earlierEdits = new SiteRanges();
     readLog(bytes, format);
   }
 
@@ -143,14 +150,17 @@ final class LogSalvage {
     return convertToSteps(records);
   }
 
-  private static List<Step> convertToSteps(List<LogFormat.@Nullable Entry> records) {
+  private List<Step> convertToSteps(List<LogFormat.@Nullable Entry> records) {
     List<Step> reversed = new ArrayList<>();
     // For each site, the counter that the records before the current one reach.
     Map<Long, Integer> counters = null;
-    for (LogFormat.Entry record : records.reversed()) {
+    byte[] nextDependencies = new byte[0];
+    for (int index = records.size() - 1; index >= 0; index--) {
+      LogFormat.Entry record = records.get(index);
       if (record != null) {
         byte[] dependencies = record.dependencies();
         if (dependencies != null) {
+          nextDependencies = dependencies;
           counters = new HashMap<>();
           SiteRanges.decode(dependencies).toEditRange().to().forEachSite(counters::put);
         }
@@ -175,10 +185,32 @@ final class LogSalvage {
       } else {
         SiteRanges required = new SiteRanges();
         counters.forEach((site, counter) -> required.addRange(site, 0, counter));
-        reversed.add(new Barrier(required));
+        // If the damage includes the previous local edit, nothing names the causes of that edit.
+        boolean isOrdered = findEditsBefore(records, index).countOverlap(nextDependencies) > 0;
+        reversed.add(new Barrier(required, new byte[0], isOrdered));
       }
     }
     return reversed.reversed();
+  }
+
+  /** Returns the edits of the last intact record before {@code end} that has any. */
+  private SiteRanges findEditsBefore(List<LogFormat.@Nullable Entry> records, int end) {
+    for (LogFormat.Entry record : records.subList(0, end).reversed()) {
+      SiteRanges edits = record == null ? new SiteRanges() : collectEdits(record);
+      if (!edits.isEmpty()) {
+        return edits;
+      }
+    }
+    return earlierEdits;
+  }
+
+  private static SiteRanges collectEdits(LogFormat.Entry record) {
+    SiteRanges edits =
+        record.composition() == null
+            ? new SiteRanges()
+            : SiteRanges.decode(record.composition().gained());
+    record.edits().forEach(edits::addEdit);
+    return edits;
   }
 
   /** Treats the unknown predecessors of another copy's log as a damaged range. */
@@ -189,11 +221,7 @@ final class LogSalvage {
       }
       endDigest = record.startDigest();
     }
-    SiteRanges added =
-        record.composition() == null
-            ? new SiteRanges()
-            : SiteRanges.decode(record.composition().gained());
-    record.edits().forEach(added::addEdit);
+    SiteRanges added = collectEdits(record);
     added.forEachRange(intactEdits::addRange);
     endDigest = endDigest == 0 ? 0 : added.addToDigest(endDigest);
   }

@@ -41,7 +41,7 @@ public record SalvageFile(UUID manualId, List<byte[]> replies, List<SalvageFile.
    * before the next step.
    *
    * @param composition supplies them; empty if another peer must
-   * @param isOrdered false if some of them may depend on later steps
+   * @param isOrdered false if some of them may depend on edits that no earlier step has
    */
   public record Barrier(SiteRanges required, byte[] composition, boolean isOrdered)
       implements Step {

@@ -4,7 +4,6 @@ import static keel.storage.Fixtures.save;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import keel.core.Id;
@@ -13,7 +12,6 @@ import keel.simulateddisk.MemoryDisk;
 import keel.storage.Fixtures;
 import keel.storage.Replica;
 import keel.storage.TestRuntime;
-import keel.storage.file.DiskFiles;
 import keel.testing.ExpectedToFail;
 import org.junit.jupiter.api.Test;
 
@@ -31,15 +29,7 @@ class LostRecordTest {
         save(runtime, replica, new Operation.Relabel(Fixtures.getChapter(replica, 1), "Later"))
             .edit();
     damaged = disk.copyAfterKill();
-    for (String name : damaged.listFiles()) {
-      if (name.endsWith(".wal") || name.endsWith(".mirror")) {
-        String content = new String(DiskFiles.readFile(damaged, name), StandardCharsets.ISO_8859_1);
-        DiskFiles.replaceFile(
-            damaged,
-            name,
-            content.replace("Damaged", "UUUUUUU").getBytes(StandardCharsets.ISO_8859_1));
-      }
-    }
+    SalvagedOrderTest.destroyRecord(damaged, "Damaged");
     new Repair(damaged).repairFiles();
     Fixtures.openDirectory(damaged).removeLostPredecessors();
   }

@@ -469,6 +469,11 @@ public final class MoveOperations {
     if (isMoved) {
       crossings.recordUndoneMove(holder, target);
       moved.forEach(node -> markCarriedMembers(NodeText.of(nodes, node), target.id()));
+    } else if (moved.stream().allMatch(node -> Deletions.isUnaffectedByUndo(nodes, node))) {
+      // The target may have overridden an unseen move into a node that someone deletes.
+      entries.insertUndoMarker(holder, holder.id, target.extent());
+      tree.resolve();
+      moved.forEach(node -> OrderRecorder.recordUnchangedPosition(edit, node));
     }
     for (int index = 0; index < moved.size(); index++) {
       Node node = moved.get(index);

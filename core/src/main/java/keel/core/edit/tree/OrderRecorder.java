@@ -93,6 +93,14 @@ public final class OrderRecorder {
     }
   }
 
+  /** Keeps a new undo marker of the hidden {@code node} from counting as a reordering. */
+  static void recordUnchangedPosition(EditContext edit, Node node) {
+    if (!node.state.isVisible() && !GRID_TYPES.contains(node.type)) {
+      long[] none = {};
+      edit.insertEntry(node.id, new Entry.SeenOrder(edit.createId(), none, none, none, false));
+    }
+  }
+
   /** Returns false for a new node, and true if the undo of a losing move has removed its target. */
   private static boolean hasNewPlacement(Node node) {
     Node former = NodeTable.getBefore(node);

@@ -145,6 +145,16 @@ public final class SplitOperations {
     return node;
   }
 
+  /** Returns whether {@code node} is an undone part, and the author of the request saw the undo. */
+  public boolean isSeenUndone(Node node) {
+    return node.isUndonePart()
+        && nodes
+            .getNode(node.getFamily(node.getSplitKind()))
+            .<Entry.Withdrawal>getList(EntryKind.WITHDRAWAL)
+            .stream()
+            .allMatch(undo -> undo.reference() != node.id || edit.hasSeen(undo.id()));
+  }
+
   /** Returns false if the split is in effect again, or the node that it divided is not live. */
   public boolean repeatSplit(Node part) {
     if (!part.isPart()) {
