@@ -23,4 +23,4 @@ a release of format 4 holds its merged texts in its own edit, so it needs no ear
 
 Without that content, 22 of 14,845 histories still differed from 0.4.0 with the rule limited. One was traced to an intended change of the merge, and one was not read.
 The other 20 agree again if `HunkMarks` compares a mark with the removed cells of every family, as 0.4.0 did. Mostly a side now omits another version's mark,
-as intended, but [a mark can be lost](bugs/conflict-across-join-loses-mark.md).
+as intended, but [a mark could be lost](bugs/conflict-across-join-loses-mark.md).

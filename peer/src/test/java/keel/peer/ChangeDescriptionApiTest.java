@@ -158,9 +158,6 @@ class ChangeDescriptionApiTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The merge of a delayed splice drops its marks if another marked the same digit.",
-      symptom = "could not find: ..subscript")
   void delayedSubscriptSurvivesAnExponentOnEqualDigits() throws Exception {
     writeEqualDigits("[" + EXPONENT + "]", "[{'from':2,'to':3,'type':'subscript'}]");
 

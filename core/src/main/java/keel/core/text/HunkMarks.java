@@ -1,7 +1,5 @@
 package keel.core.text;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -14,7 +12,6 @@ import keel.core.Mark;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.Node;
-import keel.core.state.PackedIds;
 import keel.core.state.SiteTable;
 import org.jspecify.annotations.Nullable;
 
@@ -45,9 +42,8 @@ final class HunkMarks {
   private final Heads heads;
   private final SiteTable sites;
   private final CellSelection storedCells = new CellSelection(cell -> cell.isStored);
-
-  /** By site, the first authored change of the hunk with each set of viewers. */
-  private @Nullable Int2ObjectMap<List<Change>> firstChangesBySite;
+  private final Long2ObjectMap<SiteChanges> changesByFamily = new Long2ObjectOpenHashMap<>(0);
+  private @Nullable SiteChanges hunkChanges;
 
   HunkMarks(List<Cell> hunk, Heads heads, SiteTable sites) {
     this.hunk = hunk;
@@ -94,7 +90,7 @@ final class HunkMarks {
     CellSelection removedCells =
         new CellSelection(cell -> cell.isIn(branch) && cell.isRemovedOrRestored());
     return markup -> {
-      if (!followsUnseenChange(markup, branch)
+      if (!followsUnseenChange(family, markup, branch)
           || heads.getMarks(family).mayBeReinserted(markup, branch)) {
         return false;
       }
@@ -105,43 +101,29 @@ final class HunkMarks {
     };
   }
 
-  private boolean followsUnseenChange(Entry.Markup markup, Branch branch) {
-    if (firstChangesBySite == null) {
-      firstChangesBySite = findFirstChanges();
+  /**
+   * One site's changes can lie in several heads: those of texts that others have joined, and those
+   * of delayed requests. Some head must keep {@code markup}, so changes count only if one has seen
+   * them all: those of the whole hunk, or else those of {@code family}.
+   */
+  private boolean followsUnseenChange(Node family, Entry.Markup markup, Branch branch) {
+    if (hunkChanges == null) {
+      hunkChanges = new SiteChanges(hunk);
     }
-    for (Change change :
-        firstChangesBySite.getOrDefault(PackedIds.getSiteIndex(markup.id()), List.of())) {
-      if (change.id() < markup.id() && !branch.hasSeen(change)) {
-        return true;
-      }
+    if (!hunkChanges.hasUnseenChangeBefore(markup.id(), branch)) {
+      return false;
     }
-    return false;
-  }
-
-  private Int2ObjectMap<List<Change>> findFirstChanges() {
-    Int2ObjectMap<List<Change>> bySite = new Int2ObjectOpenHashMap<>();
-    for (CellHistory history : Cell.listHistories(hunk)) {
-      for (Change change : history.listChanges()) {
-        if (change.isAuthored()) {
-          addIfFirst(
-              change,
-              bySite.computeIfAbsent(PackedIds.getSiteIndex(change.id()), _ -> new ArrayList<>(2)));
-        }
-      }
+    if (hunkChanges.hasCommonViewerBefore(markup.id(), heads.size())) {
+      return true;
     }
-    return bySite;
-  }
-
-  /** A site has few sets of viewers, as each head has seen a prefix of its changes. */
-  private static void addIfFirst(Change change, List<Change> firstChanges) {
-    for (int index = firstChanges.size() - 1; index >= 0; index--) {
-      Change first = firstChanges.get(index);
-      if (first.isEquivalentTo(change)) {
-        firstChanges.set(index, first.id() <= change.id() ? first : change);
-        return;
-      }
-    }
-    firstChanges.add(change);
+    SiteChanges changes =
+        changesByFamily.computeIfAbsent(
+            family.id,
+            _ ->
+                new SiteChanges(
+                    hunk.stream().filter(cell -> cell.range.family().id == family.id).toList()));
+    return changes.hasUnseenChangeBefore(markup.id(), branch)
+        && changes.hasCommonViewerBefore(markup.id(), heads.size());
   }
 
   /** Returns the marks of {@code branch} that cover a character of {@code cells}. */
