@@ -9,6 +9,8 @@ import java.util.Map;
 import keel.core.Id;
 import keel.core.conflict.Reversals;
 import keel.core.edit.context.EditContext;
+import keel.core.paragraph.TextDifference;
+import keel.core.state.Entry.Markup;
 import keel.core.state.Entry.Reversal;
 import keel.core.state.EntryKind;
 import keel.core.state.Inverse;
@@ -16,6 +18,9 @@ import keel.core.state.KeyRange;
 import keel.core.state.Node;
 import keel.core.state.NodeTable;
 import keel.core.state.PackedIds;
+import keel.core.state.SiteTable;
+import keel.core.state.Text;
+import keel.core.text.Markups;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the {@link Reversals} of one edit. */
@@ -25,10 +30,34 @@ final class ReversalRecorder {
 
   private record Property(long node, String name) {}
 
+  /** The {@code text} and the {@code marks} of a family before a reversal of {@code markup}. */
+  private record FormerMark(long family, Markup markup, Text text, List<Markup> marks) {
+    /** Returns whether the format has changed on a character that both versions have. */
+    boolean differsOnKeptText(Node current, SiteTable sites) {
+      Text range =
+          text.slice(text.getRank(markup.first(), sites), text.getRankAfter(markup.last(), sites));
+      return TextDifference.findCommonParts(current.text, range, sites).stream()
+          .anyMatch(
+              part ->
+                  countCharacters(marks, part, sites)
+                      != countCharacters(current.getList(EntryKind.MARK), part, sites));
+    }
+
+    /** Counts a character once for each of {@code all} that gives it the format. */
+    private int countCharacters(List<Markup> all, Text part, SiteTable sites) {
+      return all.stream()
+          .filter(other -> Markups.shareRange(other, markup, sites))
+          .mapToInt(other -> Markups.countCharacters(other, part, sites))
+          .sum();
+    }
+  }
+
   private final EditContext edit;
 
   /** The hash of each property that the current reversal may change. */
   private final Map<Property, Long> formerHashes = new LinkedHashMap<>(0);
+
+  private final Map<Property, FormerMark> formerMarks = new HashMap<>(0);
 
   /** The reversals that the reversed edit has written, if it is an undo itself. */
   private final Map<Property, List<Reversal>> undoneReversals = new HashMap<>(0);
@@ -47,15 +76,17 @@ final class ReversalRecorder {
       return;
     }
     undoneEdit = edit.sites.pack(undone);
-    boolean hasOnlyMarks =
-        inverses.stream()
-            .allMatch(
-                each ->
-                    each instanceof Inverse.RevertMark
-                        || each instanceof Inverse.RevertEntry(_, Reversal _, _));
     for (Inverse inverse : inverses) {
-      if (hasOnlyMarks && inverse instanceof Inverse.RevertMark mark) {
-        formerHashes.computeIfAbsent(createMarkProperty(mark), this::hashProperty);
+      if (inverse instanceof Inverse.RevertMark mark) {
+        addMark(mark.node(), mark.markup());
+      } else if (inverse instanceof Inverse.RevertResize(long node, Markup before, Markup after)) {
+        // A merge unites concurrent ranges, so one that the other contains overrides nothing.
+        if (!Markups.containsRange(after, before, edit.sites)) {
+          addMark(node, before);
+        }
+        if (!Markups.containsRange(before, after, edit.sites)) {
+          addMark(node, after);
+        }
       }
       if (inverse instanceof Inverse.RevertEntry(long node, Reversal reversal, _)) {
         undoneReversals
@@ -71,6 +102,7 @@ final class ReversalRecorder {
 
   /** Records the properties that the inverses have changed. */
   void finishReversal() {
+    excludeMarksOfRestoredText();
     formerHashes.forEach(
         (property, formerHash) -> {
           long hash = hashProperty(property);
@@ -82,7 +114,28 @@ final class ReversalRecorder {
           }
         });
     formerHashes.clear();
+    formerMarks.clear();
     undoneReversals.clear();
+  }
+
+  /**
+   * A concurrent revert removes restored characters with their marks. So a mark needs a record only
+   * if it, or a mark that it was cut from, changes the format of other characters.
+   */
+  private void excludeMarksOfRestoredText() {
+    Map<Long, List<Markup>> changedByFamily = new HashMap<>(0);
+    for (FormerMark former : formerMarks.values()) {
+      if (former.differsOnKeptText(edit.nodes.getNode(former.family), edit.sites)) {
+        changedByFamily.computeIfAbsent(former.family, _ -> new ArrayList<>(1)).add(former.markup);
+      }
+    }
+    formerMarks.forEach(
+        (property, former) -> {
+          if (changedByFamily.getOrDefault(former.family, List.of()).stream()
+              .noneMatch(changed -> Markups.shareRange(changed, former.markup, edit.sites))) {
+            formerHashes.remove(property);
+          }
+        });
   }
 
   /** Any other edit of a property merges by its own rules, and closes the property's conflict. */
@@ -145,16 +198,16 @@ final class ReversalRecorder {
   }
 
   /** The record is on the paragraph in which the mark starts, as that lists the conflict. */
-  private Property createMarkProperty(Inverse.RevertMark mark) {
-    long member =
-        KeyRange.findOwner(
-            edit.nodes.getNode(mark.node()),
-            EntryKind.TEXT_BOUNDARY,
-            mark.markup().first(),
-            edit.sites);
-    return new Property(
-        edit.nodes.isVisible(member) ? member : mark.node(),
-        Reversals.getProperty(mark.markup(), edit.sites));
+  private void addMark(long familyId, Markup markup) {
+    Node family = edit.nodes.getNode(familyId);
+    long member = KeyRange.findOwner(family, EntryKind.TEXT_BOUNDARY, markup.first(), edit.sites);
+    Property property =
+        new Property(
+            edit.nodes.isVisible(member) ? member : familyId,
+            Reversals.getProperty(markup, edit.sites));
+    formerHashes.computeIfAbsent(property, this::hashProperty);
+    formerMarks.put(
+        property, new FormerMark(familyId, markup, family.text, family.getList(EntryKind.MARK)));
   }
 
   private static List<Reversal> listReversals(Node node) {
@@ -162,7 +215,7 @@ final class ReversalRecorder {
   }
 
   /**
-   * Returns null for a text and its marks, as a redo restores the characters that a revert names.
+   * Returns null for a mark, and for a text, as a redo restores the characters that a revert names.
    */
   private static @Nullable String findProperty(Inverse inverse) {
     return switch (inverse) {

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.function.Function;
 import keel.core.Conflict;
 import keel.core.Id;
+import keel.core.Mark;
 import keel.core.Operation;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -49,6 +51,44 @@ class RedoAgainstRevertTest {
           peer.addMark("b", "the", "emphasis");
           return peer.removeMark("b", "the", "emphasis");
         }),
+    PARTIAL_MARK_REMOVAL(
+        peer -> {
+          peer.addMark("b", "the line", "emphasis");
+          return peer.removeMark("b", "line", "emphasis");
+        }),
+    MARK_WITH_TEXT(peer -> peer.apply(createMark(peer, 9, 13), createSplice(peer, 0, 4, "Open"))),
+    MARK_WITH_TEXT_IN_ANOTHER_NODE(
+        peer ->
+            peer.apply(
+                createMark(peer, 9, 13), new Operation.Splice(peer.getId("a"), 0, 4, "Run", null))),
+    MARK_OVER_NEW_TEXT(
+        peer -> peer.apply(createSplice(peer, 9, 0, "oil "), createMark(peer, 9, 17))),
+    MARK_OF_NEW_TEXT(peer -> peer.apply(createSplice(peer, 9, 0, "oil "), createMark(peer, 9, 12))),
+    MARK_WITH_LABEL(
+        peer -> peer.apply(createMark(peer, 5, 8), new Operation.Relabel(peer.getId("T"), "Tank"))),
+    MARK_WITH_SPLIT(
+        peer ->
+            peer.apply(createMark(peer, 9, 13), new Operation.SplitText(peer.getId("b"), 5, null))),
+    MARK_WITH_JOIN(
+        peer ->
+            peer.apply(
+                createMark(peer, 5, 8), new Operation.JoinText(peer.getId("b"), peer.getId("a")))),
+    MARK_WITH_DELETION(
+        peer -> peer.apply(createMark(peer, 5, 8), new Operation.Delete(peer.getId("c")))),
+    MARK_REMOVAL_WITH_TEXT(
+        peer -> {
+          peer.addMark("b", "the line", "emphasis");
+          return peer.apply(
+              new Operation.RemoveMark(peer.getId("b"), 9, 13, "emphasis", null),
+              createSplice(peer, 0, 4, "Open"));
+        }),
+    MARKED_TEXT_REMOVAL(
+        peer -> {
+          peer.addMark("b", "the", "emphasis");
+          return peer.replaceText("b", " the", "");
+        }),
+    MARK_EXTENSION_OVER_NEW_TEXT(peer -> extendMark(peer, 1)),
+    MARK_EXTENSION_OVER_OLD_TEXT(peer -> extendMark(peer, 6)),
     ATTRIBUTE(peer -> peer.setAttribute("b", "condition", "H-101")),
     ATTRIBUTE_CHANGE(
         peer -> {
@@ -166,6 +206,21 @@ class RedoAgainstRevertTest {
         .editOffline(peer -> peer.undoEdit(peer.deleteNode("b")))
         .editOffline(peer -> peer.undoEdit(peer.undoEdit(peer.deleteNode("b"))))
         .assertConflicts();
+  }
+
+  private static Operation createMark(Peer peer, int from, int to) {
+    return new Operation.AddMark(peer.getId("b"), new Mark(from, to, "emphasis", Map.of()), null);
+  }
+
+  private static Operation createSplice(Peer peer, int offset, int deleteCount, String insert) {
+    return new Operation.Splice(peer.getId("b"), offset, deleteCount, insert, null);
+  }
+
+  /** Marks "the", and then appends a letter that extends its mark by {@code length} characters. */
+  private static Id extendMark(Peer peer, int length) {
+    peer.addMark("b", "the", "emphasis");
+    List<Mark> marks = List.of(new Mark(-3, length, "emphasis", Map.of()));
+    return peer.apply(new Operation.Splice(peer.getId("b"), 8, 0, "m", null, null, null, marks));
   }
 
   private static Id reverseEdit(
