@@ -47,13 +47,27 @@ def dropCapital (word : List Int) : List Int :=
   | first :: rest => if isUppercase first then rest else []
   | [] => []
 
+def listCodePoints (word : String) : List Int := word.toList.map fun character => (character.toNat : Int)
+
 def abbreviations : List (List Int) :=
-  ["abs", "acc", "adj", "alt", "appr", "approx", "assy", "avg", "bzw", "ca", "cf", "dia",
-    "dim", "dvs", "dwg", "eg", "ekskl", "esp", "evt", "evtl", "excl", "exkl", "ext", "fig",
-    "ft", "gal", "gem", "ggf", "hhv", "ie", "iht", "in", "incl", "inkl", "int", "jf", "lb",
-    "lbs", "lt", "maks", "max", "min", "mind", "no", "nom", "nr", "oz", "pkt", "pos", "pr",
-    "qty", "ref", "rev", "sec", "sog", "sq", "std", "stk", "temp", "tol", "typ", "vgl", "vol",
-    "vs", "zzgl", "No", "Nr"].map fun (word : String) => word.toList.map fun character => (character.toNat : Int)
+  ["abs", "acc", "adj", "allg", "alt", "ang", "appr", "approx", "assy", "aux", "avg", "bzw",
+    "ca", "capac", "cf", "circ", "cyl", "dia", "diam", "dim", "disch", "dist", "dvs", "dwg",
+    "eg", "einschl", "ekskl", "elec", "elektr", "eng", "entspr", "esp", "evt", "evtl", "excl",
+    "exh", "exkl", "ext", "fig", "ft", "gal", "gem", "ggf", "hhv", "horiz", "hyd", "hydr", "ie",
+    "ift", "ihht", "iht", "illus", "in", "incl", "inkl", "insp", "instr", "int", "jf", "lb",
+    "lbs", "lt", "lub", "maint", "maks", "manuf", "max", "mech", "min", "mind", "misc", "neg",
+    "no", "nom", "nr", "orig", "oz", "pkt", "pneum", "pos", "pr", "prelim", "qty", "recomm",
+    "ref", "resp", "rev", "sec", "sect", "sog", "sq", "std", "stk", "subst", "synth", "temp",
+    "tol", "typ", "vedr", "vert", "verz", "vgl", "vol", "vs", "zzgl", "No", "Nr"].map listCodePoints
+
+def units : List (List Int) :=
+  ["cfm", "gpm", "hrs", "kgf", "lbf", "lpm", "mph", "pcs", "ppm", "rpm"].map listCodePoints
+
+/-- Holds for "incl", "galv" and "stbd", but not for "rpm". -/
+def isAbbreviation (stem : List Int) : Bool :=
+  abbreviations.contains stem ||
+    3 ≤ stem.length && stem.all (isInRanges [('a', 'z')]) && !units.contains stem &&
+      (stem.getLast?.any (isOneOf "jqv") || stem.length ≤ 4 && !stem.any (isOneOf "aeiouy"))
 
 /-- Holds for "it." and "Open", but after none of "e.g.", "incl." and "Max.", and before no "50". -/
 def isSentenceBoundary (left right : List Int) : Bool :=
@@ -61,7 +75,7 @@ def isSentenceBoundary (left right : List Int) : Bool :=
   let tail := dropCapital stem
   let mayBeAbbreviation := (reverseUnquoted left).head?.any (isOneOf ".") &&
     (2 ≤ tail.length && tail.length ≤ 5 && tail.all isLowercase ||
-      abbreviations.contains (stem.dropWhile (isOneOf "(\"'“‘«")))
+      isAbbreviation (stem.dropWhile (isOneOf "(\"'“‘«")))
   endsWithStop left && 2 ≤ stem.length && !stem.any (isOneOf ".") && !mayBeAbbreviation &&
     (dropCapital right).head?.any isLowercase
 

@@ -26,6 +26,9 @@ class SentenceMergeTest {
         "Use old ca. M20.",
         "Use old f.eks. Loctite 20.",
         "Use old incl. Nord-Lock 20.",
+        "Use old galv. Steel bolts at 20 Nm.",
+        "Open old stbd. Valve 20.",
+        "Fill old hydr. Shell Tellus 20.",
         "Fit old in. Schedule 20 pipe.",
         "Drehmoment old bzw. Vorspannkraft 20 kN.",
         "Use old (No. Two) 20.",
@@ -43,7 +46,13 @@ class SentenceMergeTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"Use old oil. Add 20 l.", "Add 20 kg! “Use old oil.”", "old。20 bar。"})
+  @ValueSource(
+      strings = {
+        "Use old oil. Add 20 l.",
+        "Add 20 kg! “Use old oil.”",
+        "old。20 bar。",
+        "Set 20 rpm. Use old oil."
+      })
   void changesOfTwoSentencesMerge(String text) {
     createPeers(text);
     first.replaceText("t", "20", "15");
@@ -121,7 +130,7 @@ class SentenceMergeTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"' galv. Steel', 1", "' and so on', 300"})
+  @CsvSource({"' press. Steel', 1", "' and so on', 300"})
   @ExpectedToFail(
       value = "journal/bugs/sentence-rule-misses-sentences.md",
       symptom = "actual: .Use 18 .* 15 Nm.. to be in")
