@@ -6,7 +6,7 @@ import type { Typist } from "./two-typists";
 const isRenewal = (request: Request) => request.postData()?.includes('"idleMillis"') ?? false;
 
 /** The pages' clocks are fixed, but a peer measures the age of a deferred edit by its own. */
-async function resetDeferralAge(route: Route): Promise<void> {
+export async function resetDeferralAge(route: Route): Promise<void> {
   const response = await route.fetch();
   const body = (await response.text()).replace(/"waitingMillis":\d+/, '"waitingMillis":0');
   await route.fulfill({ response, body });
