@@ -1288,6 +1288,7 @@ paths:
                 nodes: { type: array, maxItems: 16, items: { type: string } }
                 idleMillis: { type: integer, minimum: 0, description: "The time since the user's latest input. Send such renewals one at a time." }
                 replaces: { type: string, description: "A burst that this start ends. What that has deferred for `nodes` stays deferred." }
+                mergesEarlierEdits: { type: boolean, description: "With `replaces`: merges the edits that arrived before the latest edit of that burst." }
       responses:
         "200":
           description: Success

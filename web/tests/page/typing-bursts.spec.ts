@@ -381,27 +381,41 @@ async function setDeferralAge(page: Page, waitingMillis: number): Promise<void> 
   await page.route("**/bursts/*", (route) => rewriteReply(route).catch(() => {}));
 }
 
-test("a phrase continues in its own side after the merge between two words", async ({
-  openRemoteTypists,
-}) => {
-  const [ann, bo] = await openRemoteTypists("Set 40 Nm.");
+/** Ann replaces 40 by `word`, and Bo's 120 is due from then on. Returns the sides after `rest`. */
+async function continuePhrase([ann, bo]: [Typist, Typist], word: string, rest: string) {
   const node = await bo.peer.findNodeId("Set 40 Nm.");
   await setDeferralAge(ann.page, 7000);
   await bo.peer.api.setOnline(false);
   await ann.selectText("Set |40 Nm.", "Set 40| Nm.");
-  await ann.typeKeys("80 ");
+  await ann.typeKeys(`${word} `);
   await waitUntilSaved(ann.page);
   await bo.peer.submitEdit("Bo", { op: "text", node, offset: 4, delete: 2, insert: "120" });
   await bo.peer.api.setOnline(true);
   await expect(ann.page.getByTestId("page-wait")).not.toBeEmpty();
 
-  await ann.typeKeys("or 975");
+  await ann.typeKeys("or ");
+  await waitUntilSaved(ann.page);
+  for (let count = 0; count < 2; count++) await waitForRenewal(ann.page);
+  await ann.typeKeys(rest);
 
   await expect(ann.page.locator(".page-conflict-badge")).toBeVisible();
-  const sides = await ann.listSides();
-  expect(sides.toSorted(), "the known symptom").toEqual(["Set 120 or 975 Nm.", "Set 80  Nm."]);
+  return (await ann.listSides()).toSorted();
+}
+
+test("a phrase continues in its own side after the merge between two words", async ({
+  openRemoteTypists,
+}) => {
+  const sides = await continuePhrase(await openRemoteTypists("Set 40 Nm."), "80", "975");
+
+  expect(sides).toEqual(["Set 120 Nm.", "Set 80 or 975 Nm."]);
+});
+
+test("a phrase without a number continues in its own side", async ({ openRemoteTypists }) => {
+  const sides = await continuePhrase(await openRemoteTypists("Set 40 Nm."), "low", "high");
+
+  expect(sides, "the known symptom").toEqual(["Set 120 high Nm.", "Set low or  Nm."]);
   test.fail();
-  expect(sides.toSorted()).toEqual(["Set 120 Nm.", "Set 80 or 975 Nm."]);
+  expect(sides).toEqual(["Set 120 Nm.", "Set low or high Nm."]);
 });
 
 test("a space after a caret movement merges no deferred number before the next word", async ({
@@ -443,7 +457,54 @@ test("a user who only deletes gets a colleague's edit between two words", async 
   }
 
   const [text] = await readTexts(ann.page);
-  expect(text, "the known symptom").toBe("Stop. Go o");
-  test.fail();
   expect(text).toBe("Wait. Stop. Go o");
+});
+
+test("a user who only deletes stops at the number that a colleague has just changed", async ({
+  openRemoteTypists,
+}) => {
+  const [ann, bo] = await openRemoteTypists("Use 40 Nm on");
+  await setDeferralAge(ann.page, 9000);
+  const node = await bo.peer.findNodeId("Use 40 Nm on");
+  await bo.peer.api.setOnline(false);
+  await ann.selectText("Use 40 Nm on|");
+  await ann.page.keyboard.press("Backspace");
+  await waitUntilSaved(ann.page);
+  await bo.peer.submitEdit("Bo", { op: "text", node, offset: 4, delete: 2, insert: "125" });
+  await bo.peer.api.setOnline(true);
+  await expect(ann.page.getByTestId("page-wait")).not.toBeEmpty();
+
+  for (let count = 0; count < "0 Nm o".length; count++) {
+    await ann.page.keyboard.press("Backspace");
+    await waitUntilSaved(ann.page);
+  }
+
+  expect(await readTexts(ann.page)).toEqual(["Use 125 Nm on"]);
+  await expect(ann.page.getByText("Nothing was deleted: a colleague")).toBeVisible();
+});
+
+test("a user who only moves the caret gets a colleague's number, and does not cut it", async ({
+  openRemoteTypists,
+}) => {
+  const [ann, bo] = await openRemoteTypists("Stop..");
+  const node = await bo.peer.findNodeId("Stop..");
+  await bo.selectText("Pumps|");
+  await ann.selectText("Pumps|");
+  await ann.waitForCarets();
+  await setDeferralAge(ann.page, 9000);
+  await ann.selectText("|Stop..");
+  for (let count = 0; count < 2; count++) await waitForRenewal(ann.page);
+  await bo.peer.submitEdit("Bo", { op: "text", node, offset: 6, insert: " Use 125" });
+  await expect(ann.page.getByTestId("page-wait")).not.toBeEmpty();
+
+  const end = ann.page.waitForRequest((request) => request.method() === "DELETE");
+  await ann.page.keyboard.press("ArrowRight");
+  await end;
+  await expectTexts(ann.page, ["Stop.. Use 125"]);
+  for (const key of ["End", "Backspace"]) await ann.page.keyboard.press(key);
+
+  await expect(ann.page.getByText("Nothing was deleted: a colleague")).toBeVisible();
+  await advanceClock(ann.page, 3500);
+  await ann.page.keyboard.press("Backspace");
+  expect(await ann.readSectionText()).toBe("Stop.. Use 12");
 });

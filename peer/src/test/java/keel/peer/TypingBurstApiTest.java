@@ -262,6 +262,25 @@ class TypingBurstApiTest {
     ann.waitUntilIdentical(ben);
   }
 
+  @Test
+  void replacingBurstMergesOnlyTheEditsThatArrivedBeforeTheLatestKey() throws Exception {
+    typeText("a", node, "1", false);
+    ben.applyEdit("{'op':'text','node':'%s','offset':0,'insert':'Shut it. '}", node);
+    waitDuringBurst(() -> ann.getStatus().get("pendingEditCount").asInt() == 1);
+    typeText("a", node, "2 ", true);
+    ben.applyEdit("{'op':'text','node':'%s','offset':0,'insert':'Stop. '}", node);
+    waitDuringBurst(() -> ann.getStatus().get("pendingEditCount").asInt() == 2);
+
+    String body =
+        "{\"replaces\":\"a\",\"mergesEarlierEdits\":true,\"nodes\":[\"%s\"]}".formatted(node);
+    ann.sendRequest(ann.createRequest("/bursts/b").PUT(BodyPublishers.ofString(body))).getJson();
+
+    assertThat(getText(ann, node)).startsWith("Shut it. ").endsWith("12 ");
+    assertThat(ann.getStatus().get("pendingEditCount").asInt()).isEqualTo(1);
+    endBurst("b");
+    ann.waitUntilIdentical(ben);
+  }
+
   /** The word outlasts the time for which a join waits. */
   private PeerFixture joinDuringBurst() throws Exception {
     String invitation = ann.getInvitation();

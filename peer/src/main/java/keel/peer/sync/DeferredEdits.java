@@ -32,7 +32,11 @@ final class DeferredEdits {
 
   /** Edits that arrived together. They end with a finished word, and a part of them may not. */
   private record Group(
-      List<Edit> edits, Set<Id> nodes, long originNanos, List<CompletableFuture<Void>> waiters) {
+      List<Edit> edits,
+      Set<Id> nodes,
+      long number,
+      long originNanos,
+      List<CompletableFuture<Void>> waiters) {
     boolean changesAny(Set<Id> ids) {
       return ids.stream().anyMatch(nodes::contains);
     }
@@ -47,6 +51,7 @@ final class DeferredEdits {
   private final ArrayDeque<Group> groups = new ArrayDeque<>();
   private Set<Id> heldIds = Set.of();
   private long byteCount;
+  private long groupCount;
 
   /** {@code merger} behaves as {@link keel.storage.Replica#appendRemoteEdits}. */
   DeferredEdits(Consumer<List<Edit>> merger, Scheduler scheduler) {
@@ -87,7 +92,18 @@ final class DeferredEdits {
 
   /** Merges the groups before the first that changes a held node. */
   void mergeReadyEdits() {
-    mergeGroups(groups.stream().takeWhile(this::isReady).toList());
+    mergeReadyEdits(groupCount);
+  }
+
+  /** Merges those of them that had arrived when {@link #getGroupCount} returned {@code count}. */
+  void mergeReadyEdits(long count) {
+    mergeGroups(
+        groups.stream().takeWhile(group -> group.number < count && isReady(group)).toList());
+  }
+
+  /** Returns the number of groups that have arrived during a hold. */
+  long getGroupCount() {
+    return groupCount;
   }
 
   void mergeAllEdits() {
@@ -157,7 +173,7 @@ final class DeferredEdits {
               MAX_INITIAL_AGE_MILLIS);
     }
     long originNanos = scheduler.getNanoTime() - TimeUnit.MILLISECONDS.toNanos(ageMillis);
-    return new Group(List.copyOf(edits), nodes, originNanos, new ArrayList<>());
+    return new Group(List.copyOf(edits), nodes, groupCount++, originNanos, new ArrayList<>());
   }
 
   /** After an exception the {@code first} groups stay deferred. Invalid edits are dropped. */

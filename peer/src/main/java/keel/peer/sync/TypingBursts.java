@@ -62,6 +62,9 @@ public final class TypingBursts {
     long inputNanos;
     long renewalNanos;
 
+    /** The {@link DeferredEdits#getGroupCount} at its latest edit. */
+    long earlierGroupCount;
+
     Burst(long nowNanos) {
       inputNanos = nowNanos;
       renewalNanos = nowNanos;
@@ -149,6 +152,21 @@ public final class TypingBursts {
   }
 
   /**
+   * Ends the burst {@code id}, and merges the deferred edits that arrived before its latest edit.
+   * Its version is then the latest, which a conflict shows unless only another changed a number.
+   * Call {@link #replaceBurst} next, which keeps the other edits deferred.
+   */
+  public void mergeEarlierEdits(String id) {
+    Burst burst = bursts.get(id);
+    if (burst != null) {
+      removeBurst(id, End.DELETED);
+      publishFinishedWords();
+      updateHeldIds();
+      runMerge(() -> deferredEdits.mergeReadyEdits(burst.earlierGroupCount));
+    }
+  }
+
+  /**
    * Call it before an edit of the burst {@code id}, which is never refused, changes {@code ids}.
    */
   public void beginEdit(String id, Set<Id> ids, boolean isWordUnfinished) {
@@ -157,6 +175,7 @@ public final class TypingBursts {
     }
     Burst burst = openBurst(id);
     burst.inputNanos = scheduler.getNanoTime();
+    burst.earlierGroupCount = deferredEdits.getGroupCount();
     burst.hasUnfinishedWord |= isWordUnfinished;
     if (burst.ids.addAll(ids) || !burst.isGranted) {
       burst.isGranted = true;
@@ -290,11 +309,13 @@ public final class TypingBursts {
 
   private void releaseEdits() {
     publishFinishedWords();
+    boolean isOverdue = deferredEdits.findWaitingMillis(updateHeldIds()) > MAX_DELAY_MILLIS;
+    runMerge(isOverdue ? deferredEdits::mergeAllEdits : deferredEdits::mergeReadyEdits);
+  }
+
+  private void runMerge(Runnable merge) {
     try {
-      if (deferredEdits.findWaitingMillis(updateHeldIds()) > MAX_DELAY_MILLIS) {
-        deferredEdits.mergeAllEdits();
-      }
-      deferredEdits.mergeReadyEdits();
+      merge.run();
     } catch (StorageException | ArchiveUnavailableException e) {
       // The next check repeats the merge, and replication pauses at its next edit.
       listener.onTrace("cannot store deferred edits: " + e.getMessage());

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /** {@code PUT /bursts/{id}} and {@code DELETE /bursts/{id}}: the {@link TypingBursts}. */
 final class BurstResource {
-  private record Renewal(List<Id> nodes, int idleMillis, @Nullable String previousId) {}
+  private record Renewal(
+      List<Id> nodes, int idleMillis, @Nullable String previousId, boolean mergesEarlierEdits) {}
 
   private final ApiContext context;
   private final TypingBursts bursts;
@@ -27,6 +28,9 @@ final class BurstResource {
   void renewBurst(Exchange exchange) throws IOException {
     Renewal renewal = parseRenewal(exchange);
     String id = BurstEdits.checkBurstId(exchange.getPathParameter());
+    if (renewal.previousId != null && renewal.mergesEarlierEdits) {
+      bursts.mergeEarlierEdits(renewal.previousId);
+    }
     Set<Id> ids = BurstEdits.listTextIds(context.replica().getDocument(), renewal.nodes);
     TypingBursts.Status status =
         renewal.previousId == null
@@ -54,10 +58,12 @@ final class BurstResource {
       List<Id> nodes = new ArrayList<>();
       int idleMillis = -1;
       String previousId = null;
+      boolean mergesEarlierEdits = false;
       for (String name = reader.nextField(); name != null; name = reader.nextField()) {
         switch (name) {
           case "idleMillis" -> idleMillis = Math.max(0, reader.readClampedInt());
           case "replaces" -> previousId = BurstEdits.checkBurstId(reader.readString());
+          case "mergesEarlierEdits" -> mergesEarlierEdits = reader.readBoolean();
           case "nodes" -> {
             for (Id id : RequestFields.readIds(reader, BurstEdits.MAX_NODE_COUNT)) {
               if (id == null) {
@@ -66,11 +72,13 @@ final class BurstResource {
               nodes.add(id);
             }
           }
-          default -> throw reader.createUnknownFieldError("nodes, idleMillis, replaces");
+          default ->
+              throw reader.createUnknownFieldError(
+                  "nodes, idleMillis, replaces, mergesEarlierEdits");
         }
       }
       reader.expectEnd();
-      return new Renewal(nodes, idleMillis, previousId);
+      return new Renewal(nodes, idleMillis, previousId, mergesEarlierEdits);
     }
   }
 }
