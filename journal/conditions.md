@@ -72,13 +72,22 @@ In 10,000 histories of `typed_conditions`, 374 of 4,546 conflicts of conditions 
 In a sample, most were a join against a mark of the joined paragraph, whose mark is lost, and a deletion with its undo, or a move out and back, against a mark.
 The state does not say whether the marker had seen that content.
 
+## An undo is no review
+
+An edit that closes a conflict inserts a record for it and removes that again, so only its steps and its inverses have it. Its undo or revert writes an unreviewed record, or a typing record for restored words.
+That has the conditions that the witnesses saw, so the undo of the mark itself still closes the conflict. An undo that would close another conflict writes such a record too, unless it has removed the cause.
+
+| Option | Objection |
+| --- | --- |
+| The undo restores the records that its edit replaced | It must witness what was written since, and a context cannot omit the older content. |
+| An undo writes no witness | A single user who deletes a step, marks its section and undoes the deletion would get a conflict. |
+| Only the local inverses name the conflicts | A revert derives its inverses from the steps. |
+| The steps name them | Chosen. Only a conflict that was open is reopened, so a single user gets none. |
+
 ## Left
 
-- A key that names only a `revision`, as the editor's do, counts as typed under the marks that its peer has when it is saved.
-- A mark's record stays behind when its content is split off concurrently. If that mark had been restored while another author removed it, the content has the hulls for which it was written, with no conflict (seed 509593).
-- [An edit and its undo close a conflict](bugs/undone-edit-closes-hull-conflict.md), and [disjoint marks are none](bugs/disjoint-marks-omit-text.md).
-- A mark keeps a split whose undo is concurrent. If the marked part is split and marked again, that ends, and the second part takes the first mark (seed 1406314).
-- If a part that lacks a concurrent mark is joined and separated again, its conflict is closed. The undo of its split then gives it the mark (seed 905264).
+- [A queued key](bugs/queued-key-takes-later-mark.md) counts as typed under the marks that its peer has when it is saved.
+- A deletion with its undo in a concurrently marked section is a needless conflict (`ConditionReviewTest`). The state does not say whether the marker saw the node before its deletion, or after it.
 
 ## A step that leaves a reused range
 

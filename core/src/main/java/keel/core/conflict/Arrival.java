@@ -29,8 +29,8 @@ import keel.core.tree.TextSlice;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Content that an edit has put where it is: a node, a joined text, or the words that one site has
- * typed or restored under one typing record.
+ * Content that an edit has put where it is: a node, a joined text, the words that one site has
+ * typed or restored under one typing record, or a change of conditions under other conditions.
  *
  * @param ids whoever has seen all of them has seen the content there; the last names the edit
  * @param records those of the authors who have put it there
@@ -40,11 +40,23 @@ public record Arrival(Kind kind, Node node, LongList ids, List<ConditionRecord> 
     POSITION,
     JOIN,
     WORDS,
-    UNREVIEWED
+    UNREVIEWED,
+    CHANGE
+  }
+
+  /** Adds the changes of the last node of {@code path}, which is that of {@code members}. */
+  static List<Arrival> listArrivals(NodeSource nodes, List<Node> members, ConditionPath path) {
+    List<Arrival> arrivals = listArrivals(nodes, members);
+    for (ConditionPath.Change change : path.listCombinedChanges()) {
+      ConditionRecord record = change.record();
+      arrivals.add(
+          new Arrival(Kind.CHANGE, change.holder(), LongList.of(record.origin()), List.of(record)));
+    }
+    return arrivals;
   }
 
   /** Returns the position of the first of {@code members}, then their joins and their words. */
-  static List<Arrival> listArrivals(NodeSource nodes, List<Node> members) {
+  private static List<Arrival> listArrivals(NodeSource nodes, List<Node> members) {
     List<Arrival> arrivals = new ArrayList<>(0);
     Node host = members.getFirst();
     if (isPositioned(host)) {
@@ -204,6 +216,9 @@ public record Arrival(Kind kind, Node node, LongList ids, List<ConditionRecord> 
   }
 
   boolean isCoveredBy(ConditionRecord change) {
+    if (kind == Kind.CHANGE) {
+      return change.coversRecord(records.getFirst());
+    }
     for (int index = 0; index < ids.size(); index++) {
       if (!change.coversId(ids.getLong(index))) {
         return false;
@@ -218,6 +233,7 @@ public record Arrival(Kind kind, Node node, LongList ids, List<ConditionRecord> 
           case JOIN -> Conflict.Action.JOIN;
           case WORDS -> Conflict.Action.INSERT;
           case UNREVIEWED -> Conflict.Action.MOVE;
+          case CHANGE -> Conflict.Action.EDIT;
           case POSITION ->
               ids.size() == 1 && node.placement.kind() == EntryKind.INITIAL
                   ? Conflict.Action.INSERT

@@ -219,6 +219,19 @@ public final class AttributeScopes {
     return sides != null && !Dismissals.isDismissed(node, Conflict.Kind.CONCURRENT_SPLIT, sides);
   }
 
+  /** Returns whether an open conflict of {@code node} says that a part lacks its condition. */
+  public static boolean lacksConditionChange(NodeSource nodes, Node node, long partId) {
+    Id part = nodes.sites.unpack(partId);
+    return hasConditionScope(node)
+        && findConflictSides(nodes, node).entrySet().stream()
+            .anyMatch(
+                each ->
+                    ConditionPath.NAMES.contains(each.getKey())
+                        && each.getValue().stream().anyMatch(side -> part.equals(side.target()))
+                        && !Dismissals.isDismissed(
+                            node, Conflict.Kind.CONCURRENT_SPLIT, each.getValue()));
+  }
+
   /** Returns the ids of the splits and joins that delimit {@code node}. */
   public static LongList listExtentIds(NodeSource nodes, Node node) {
     LongList ids = new LongArrayList(0);
@@ -259,7 +272,13 @@ public final class AttributeScopes {
     for (Entry.CrossingContext scope : listRecords(node)) {
       for (Node part : isScope(scope) ? listUnseenParts(nodes, node, scope) : List.<Node>of()) {
         Map<String, String> attributes = NodeViews.getAttributes(node);
-        for (String name : listDifferences(node, part)) {
+        List<String> names = new ArrayList<>(listDifferences(node, part));
+        if (hasLostCondition(node, scope)) {
+          ConditionPath.NAMES.stream()
+              .filter(name -> listScopes(part, name).isEmpty())
+              .forEach(names::add);
+        }
+        for (String name : names) {
           if (Arrays.equals(scope.key(), createKey(name))
               && !hasChosenValue(node, part, name, scope)) {
             Conflict.Side change =
@@ -280,6 +299,20 @@ public final class AttributeScopes {
       }
     }
     return sidesByName;
+  }
+
+  /**
+   * Returns whether the author of {@code scope} has restored a condition that a concurrent undo has
+   * removed. Its parts then lack that change, although they do not differ from {@code node}.
+   */
+  private static boolean hasLostCondition(Node node, Entry scope) {
+    return ConditionRecord.listRecords(node, ConditionRecord.Kind.CHANGE).stream()
+            .anyMatch(
+                change ->
+                    change.hash() != change.parentHash()
+                        && PackedIds.getSiteIndex(change.id()) == PackedIds.getSiteIndex(scope.id())
+                        && change.id() > scope.id())
+        && ConditionPath.getConditions(node).isEmpty();
   }
 
   /**

@@ -1,5 +1,9 @@
 package keel.core.conflict;
 
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -11,9 +15,20 @@ import keel.core.Conflict;
 import keel.core.conflict.Witnesses.Mismatch;
 import keel.core.state.Node;
 import keel.core.state.NodeSource;
+import keel.core.state.PackedIds;
+import org.jspecify.annotations.Nullable;
 
 /** Lists the content of a node whose conditions have changed without {@link Witnesses}. */
 public final class ConditionConflicts {
+  /**
+   * What a record needs to list an open conflict again.
+   *
+   * @param seenHash of the conditions under which the content is no conflict
+   * @param seenChangeIds the changes on its path that are not among its causes
+   * @param wordIds a character of each arrival of words in it
+   */
+  public record Summary(int seenHash, LongList seenChangeIds, LongList wordIds) {}
+
   private ConditionConflicts() {}
 
   /**
@@ -21,7 +36,7 @@ public final class ConditionConflicts {
    * Reads no node but their families.
    */
   public static boolean mayHaveConflict(NodeSource nodes, ConditionPath path, List<Node> members) {
-    return Arrival.listArrivals(nodes, members).stream()
+    return Arrival.listArrivals(nodes, members, path).stream()
         .anyMatch(arrival -> !new Witnesses(nodes, arrival, path).areSufficient());
   }
 
@@ -34,11 +49,12 @@ public final class ConditionConflicts {
     LongSet listedCauses = listCausesOfAncestors(nodes, path);
     List<Conflict.Side> sides = new ArrayList<>();
     Set<Conflict.Side> changeSides = new LinkedHashSet<>();
-    for (Arrival arrival : Arrival.listArrivals(nodes, members)) {
+    for (Arrival arrival : Arrival.listArrivals(nodes, members, path)) {
       List<Mismatch> mismatches = new Witnesses(nodes, arrival, path).listMismatches();
       mismatches.removeIf(mismatch -> listedCauses.contains(mismatch.getCause()));
       if (!mismatches.isEmpty()) {
-        sides.add(arrival.createSide(nodes.sites));
+        (arrival.kind() == Arrival.Kind.CHANGE ? changeSides : sides)
+            .add(arrival.createSide(nodes.sites));
       }
       for (Mismatch mismatch : mismatches) {
         if (arrival.kind() == Arrival.Kind.POSITION) {
@@ -56,6 +72,50 @@ public final class ConditionConflicts {
     }
     sides.addAll(changeSides);
     return sides;
+  }
+
+  /**
+   * Returns null unless the text of {@code members}, which has {@code path}, has a conflict.
+   *
+   * @param includesAncestors whether that of an ancestor's position counts too
+   */
+  public static @Nullable Summary findSummary(
+      NodeSource nodes, ConditionPath path, List<Node> members, boolean includesAncestors) {
+    if (!includesAncestors && !mayHaveConflict(nodes, path, members)) {
+      return null;
+    }
+    LongSet listedCauses = listCausesOfAncestors(nodes, path);
+    LongSet causes = new LongOpenHashSet(0);
+    IntSet seenHashes = new IntOpenHashSet(1);
+    LongList wordIds = new LongArrayList(0);
+    for (Arrival arrival : Arrival.listArrivals(nodes, members, path)) {
+      Witnesses witnesses = new Witnesses(nodes, arrival, path);
+      List<Mismatch> mismatches = witnesses.listMismatches();
+      mismatches.removeIf(mismatch -> listedCauses.contains(mismatch.getCause()));
+      if (!mismatches.isEmpty()) {
+        mismatches.forEach(mismatch -> causes.add(mismatch.getCause()));
+        seenHashes.add(witnesses.getSeenHash());
+        if (arrival.kind() == Arrival.Kind.WORDS) {
+          wordIds.addAll(arrival.ids());
+        }
+      }
+    }
+    if (includesAncestors && causes.addAll(listedCauses)) {
+      seenHashes.add(ConditionRecord.UNKNOWN_HASH);
+    }
+    if (causes.isEmpty()) {
+      return null;
+    }
+    LongList seenChangeIds = new LongArrayList(0);
+    path.changes.forEach(change -> seenChangeIds.add(change.record().origin()));
+    // A context covers the earlier ids of a site too.
+    seenChangeIds.removeIf(
+        (long id) ->
+            causes.longStream().anyMatch(cause -> PackedIds.isCovered(cause, new long[] {id})));
+    return new Summary(
+        seenHashes.size() == 1 ? seenHashes.iterator().nextInt() : ConditionRecord.UNKNOWN_HASH,
+        seenChangeIds,
+        wordIds);
   }
 
   /** Reads no ancestor of unedited content, and no character where no record is near. */

@@ -86,8 +86,28 @@ public final class ConditionPath {
     return new ConditionPath(path, members);
   }
 
+  /** Returns the path that the children of this node have as that of their parent. */
+  public ConditionPath excludeJoinedNodes() {
+    return new ConditionPath(parent, List.of(node));
+  }
+
   public int getParentHash() {
     return parent == null ? 0 : parent.hash;
+  }
+
+  /**
+   * Returns the changes of this node whose authors may not have seen its conditions combined. Their
+   * combination can leave a text for no hull.
+   */
+  List<Change> listCombinedChanges() {
+    return conditions.size() < 2
+        ? List.of()
+        : changes.stream()
+            .filter(change -> change.path.depth == depth && change.record.hash() != hash)
+            .filter(
+                change ->
+                    change.record.parentHash() != getParentHash() || getConditions(node).size() > 1)
+            .toList();
   }
 
   /** Returns whether the path has neither a condition nor a change. */

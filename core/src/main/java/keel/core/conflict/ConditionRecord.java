@@ -16,8 +16,8 @@ import keel.core.state.SiteTable;
  * Says under which conditions an author saw some content. It is stored as a {@link CrossingContext}
  * whose key has all but the context. See journal/conditions.md.
  *
- * @param origin for typing, the id of the first character; else the id of this record, of the one
- *     that a split has copied, or of its dismissal
+ * @param origin for typing, the id of the first character; for a closed conflict, its node; else
+ *     the id of this record, of the one that a split has copied, or of its dismissal
  * @param hash the {@link ConditionPath#hash} of the node that showed the content
  * @param parentHash that of its parent
  * @param context covers the changes on that path, and for a change also the ids in the subtree
@@ -33,16 +33,24 @@ public record ConditionRecord(
     ARRIVAL,
     /** For all that the context covers in the subtree of this node. */
     CHANGE,
-    /** For content that had an open conflict when a split or join gave it to this node. */
-    UNREVIEWED
+    /** For content whose open conflict a split, join or undo would otherwise have closed. */
+    UNREVIEWED,
+    /** For a conflict of the origin that this edit has closed. It is only in the edit's steps. */
+    CLOSED,
+    /** As {@link #CLOSED}, for words of a conflict that the edit has erased from this family. */
+    ERASED,
+    /** Follows {@link #CLOSED}: its node ended at the origin, so any part before that is later. */
+    NEXT_PART,
+    /** As {@link #CLOSED}, for a joined part that lacked a concurrent mark of this node. */
+    JOINED_PART
   }
 
   /**
    * Stands for other conditions than the present ones, such as those that a delayed request saw.
    */
-  public static final int UNKNOWN_HASH = (1 << 28) - 1;
+  public static final int UNKNOWN_HASH = (1 << 27) - 1;
 
-  private static final int KIND_BITS = 2;
+  private static final int KIND_BITS = 3;
   private static final List<Kind> KINDS = List.of(Kind.values());
 
   /** No node has this key. */
@@ -78,20 +86,28 @@ public record ConditionRecord(
     }
     List<ConditionRecord> records = new ArrayList<>(0);
     for (CrossingContext entry : node.<CrossingContext>getList(EntryKind.CROSSING_CONTEXT)) {
-      int[] key = entry.key();
-      if (isRecordKey(key)) {
-        records.add(
-            new ConditionRecord(
-                entry.id(),
-                KINDS.get(key[FIRST_SEGMENT] & ((1 << KIND_BITS) - 1)),
-                PackedIds.pack(
-                    key[FIRST_SEGMENT + 1], key[FIRST_SEGMENT + 2] / OrderKeys.OFFSET_STEP),
-                key[FIRST_SEGMENT] >> KIND_BITS,
-                key[SECOND_SEGMENT],
-                entry.context()));
+      if (isRecordKey(entry.key())) {
+        records.add(fromEntry(entry));
       }
     }
     return records;
+  }
+
+  /** The key of {@code entry} must be that of a record. */
+  public static ConditionRecord fromEntry(CrossingContext entry) {
+    int[] key = entry.key();
+    return new ConditionRecord(
+        entry.id(),
+        KINDS.get(key[FIRST_SEGMENT] & ((1 << KIND_BITS) - 1)),
+        PackedIds.pack(key[FIRST_SEGMENT + 1], key[FIRST_SEGMENT + 2] / OrderKeys.OFFSET_STEP),
+        key[FIRST_SEGMENT] >> KIND_BITS,
+        key[SECOND_SEGMENT],
+        entry.context());
+  }
+
+  /** Returns whether {@code entry} names a conflict that the revert of its edit must reopen. */
+  public static boolean isClosure(CrossingContext entry) {
+    return isRecordKey(entry.key()) && fromEntry(entry).kind.compareTo(Kind.CLOSED) >= 0;
   }
 
   public static List<ConditionRecord> listRecords(Node node, Kind kind) {

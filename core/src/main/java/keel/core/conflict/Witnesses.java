@@ -25,7 +25,8 @@ final class Witnesses {
   }
 
   /** {@code depth} is that of the lowest node whose conditions the record has. */
-  private record Witness(ConditionRecord record, int depth, boolean seesPresentConditions) {}
+  private record Witness(
+      ConditionRecord record, int depth, int seenHash, boolean seesPresentConditions) {}
 
   private final NodeSource nodes;
   private final Arrival arrival;
@@ -47,8 +48,8 @@ final class Witnesses {
     int depth = isPosition ? path.depth - 1 : path.depth;
     hash = isPosition ? path.getParentHash() : path.hash;
     for (ConditionRecord record : arrival.records()) {
-      witnesses.add(
-          new Witness(record, depth, hash == (isPosition ? record.parentHash() : record.hash())));
+      int seenHash = isPosition ? record.parentHash() : record.hash();
+      witnesses.add(new Witness(record, depth, seenHash, seenHash == hash));
     }
     for (Change change : path.changes) {
       if (change.path().depth <= depth) {
@@ -98,7 +99,24 @@ final class Witnesses {
 
   private void addWitness(Change change) {
     ConditionRecord record = change.record();
-    witnesses.add(new Witness(record, change.path().depth, record.hash() == change.path().hash));
+    witnesses.add(
+        new Witness(
+            record, change.path().depth, record.hash(), record.hash() == change.path().hash));
+  }
+
+  /**
+   * Returns the hash of the whole path that all witnesses saw, if they agree on one. Call it after
+   * {@link #listMismatches}.
+   */
+  int getSeenHash() {
+    int seenHash = witnesses.isEmpty() ? 0 : witnesses.getFirst().seenHash;
+    int depth = arrival.kind() == Arrival.Kind.POSITION ? path.depth - 1 : path.depth;
+    return hash == path.hash
+            && seenHash != hash
+            && arrival.kind() != Arrival.Kind.JOIN
+            && witnesses.stream().allMatch(each -> each.depth == depth && each.seenHash == seenHash)
+        ? seenHash
+        : ConditionRecord.UNKNOWN_HASH;
   }
 
   /**

@@ -34,6 +34,7 @@ import keel.core.edit.text.TextConflictResolver;
 import keel.core.edit.text.TextOperations;
 import keel.core.edit.text.TextReverter;
 import keel.core.edit.text.UnseenMarks;
+import keel.core.edit.tree.ClosedConflicts;
 import keel.core.edit.tree.ConditionRecorder;
 import keel.core.edit.tree.DeleteOperations;
 import keel.core.edit.tree.InsertOperations;
@@ -97,6 +98,7 @@ public final class EditBuilder {
   private final EntryPinner pinner;
   private final SlotRecorder slots;
   private final ReversalRecorder reversals;
+  private final ClosedConflicts closedConflicts;
   private final EditContext edit;
   private final Workspace workspace;
 
@@ -114,6 +116,7 @@ public final class EditBuilder {
     pinner = new EntryPinner(workspace.view(), workspace.tables());
     slots = new SlotRecorder(edit, workspace.view(), workspace.tables());
     reversals = new ReversalRecorder(edit);
+    closedConflicts = new ClosedConflicts(edit);
     TreeEntries entries = new TreeEntries(edit, workspace.tree(), workspace.summary());
     deletes = new DeleteOperations(edit, workspace.tree(), entries);
     moves = new MoveOperations(edit, workspace.tree(), entries, deletes);
@@ -208,7 +211,8 @@ public final class EditBuilder {
     divideSpans(author, divider);
     textReverter.reportSkippedParagraphs();
     sides.closeDeferredSides();
-    ConditionRecorder conditions = new ConditionRecorder(edit, workspace.tree(), baseVersion);
+    ConditionRecorder conditions =
+        new ConditionRecorder(edit, workspace.tree(), closedConflicts, baseVersion);
     conditions.recordChanges();
     OrderRecorder.recordOrder(edit, operations, conditions, this::finishTexts);
     reversals.removeOutdatedRecords();
@@ -516,7 +520,7 @@ public final class EditBuilder {
     remaining.addAll(
         textReverter.startUndo(
             withdrawal.withdrawSides(
-                inverses,
+                closedConflicts.takeRecords(inverses),
                 id ->
                     workspace
                         .undoHistory()

@@ -18,6 +18,7 @@ import keel.core.Edit;
 import keel.core.NodeState;
 import keel.core.PinnedUnicode;
 import keel.core.codec.EditDecoder;
+import keel.core.conflict.ConditionRecord;
 import keel.core.edit.text.MarkSnapshot;
 import keel.core.edit.text.SplicedRange;
 import keel.core.edit.text.TextLocation;
@@ -257,6 +258,10 @@ final class InverseRecorder implements StepSink {
         addInverse(new Inverse.RevertEntry(node.id, entry, isInsert));
       }
       case Entry.Reversal _, Entry.SlotRecord _ when isInsert && Inverse.isReadByUndo(entry) -> {
+        step.run();
+        addInverse(new Inverse.RevertEntry(node.id, entry, true));
+      }
+      case Entry.CrossingContext record when isInsert && ConditionRecord.isClosure(record) -> {
         step.run();
         addInverse(new Inverse.RevertEntry(node.id, entry, true));
       }

@@ -1,8 +1,10 @@
 package keel.core.intention;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.random.RandomGenerator;
@@ -23,6 +25,8 @@ class ConditionWorkload extends StructureWorkload {
 
   /** Lacks the authors of an isolated undo, as a restored mark keeps a split that is undone. */
   private final List<Author> authors = new ArrayList<>();
+
+  private final Map<Integer, Action> revertedByIndex = new HashMap<>();
 
   @Override
   void addAuthor(Author author) {
@@ -50,7 +54,12 @@ class ConditionWorkload extends StructureWorkload {
           "for " + value,
           new Operation.SetAttribute(node.id(), NAME, value));
     } else if (command == 4 && !changes.isEmpty() && authors.contains(author)) {
-      history.revertAction(author, pickElement(changes, random));
+      Action reverted = pickElement(changes, random);
+      int index = history.actions.size();
+      history.revertAction(author, reverted);
+      if (history.actions.size() > index) {
+        revertedByIndex.put(index, reverted);
+      }
     } else {
       int actionCount = history.actions.size();
       super.editRandomly(author, random);
@@ -118,13 +127,17 @@ class ConditionWorkload extends StructureWorkload {
     }
   }
 
-  private static Violation findViolation(View view, List<Action> actions, String word) {
+  private Violation findViolation(View view, List<Action> actions, String word) {
     Set<String> present = readConditions(view, word);
-    Set<String> seen = new HashSet<>();
     List<Action> choices =
-        actions.stream().filter(action -> choosesConditions(action, word)).toList();
-    choices.forEach(action -> seen.addAll(readConditions(action.after(), word)));
-    if (!seen.containsAll(present)) {
+        actions.stream()
+            .filter(action -> choosesConditions(action, word))
+            .filter(action -> !isCancelledReview(actions, action, word))
+            .toList();
+    if (!present.isEmpty()
+        && actions.stream().noneMatch(action -> reviewsSide(action, word, present))
+        && choices.stream()
+            .noneMatch(choice -> readConditions(choice.after(), word).containsAll(present))) {
       return new Violation("unseen condition", word + " " + present);
     }
     for (Action action : actions) {
@@ -134,7 +147,7 @@ class ConditionWorkload extends StructureWorkload {
       if (action.before().showsWord(word)
           && (action.getOriginal().kind() == Kind.RELABEL
               ? leavesMarkedNode(view, actions, action, word)
-              : present.containsAll(readConditions(action.before(), word)))) {
+              : hasFormerConditions(present, actions, action, word))) {
         continue; // The action has no effect on the word, which keeps its conditions.
       }
       for (String value : added) {
@@ -143,6 +156,7 @@ class ConditionWorkload extends StructureWorkload {
                 .noneMatch(
                     later ->
                         later.after().contains(action)
+                            && (!later.before().isLiveWord(word) || isListed(later.before(), word))
                             && !readConditions(later.after(), word).contains(value))) {
           return new Violation("lost condition", word + " " + value);
         }
@@ -151,7 +165,56 @@ class ConditionWorkload extends StructureWorkload {
     return null;
   }
 
-  /** Returns whether a concurrent move takes a node with {@code word} out of {@code mark}'s. */
+  /** Returns whether only other marks have changed what {@code word} had before {@code action}. */
+  private static boolean hasFormerConditions(
+      Set<String> present, List<Action> actions, Action action, String word) {
+    Set<String> former = readConditions(action.before(), word);
+    Set<String> added = new HashSet<>(present);
+    added.removeAll(former);
+    for (Action mark : actions) {
+      if (mark.getOriginal().kind() == Kind.RELABEL && mark.after().showsWord(word)) {
+        Set<String> values = readConditions(mark.after(), word);
+        values.removeAll(readConditions(mark.before(), word));
+        added.removeAll(values);
+      }
+    }
+    return present.containsAll(former) && added.isEmpty();
+  }
+
+  /** Returns whether {@code action} closed a conflict of conditions of the text with that side. */
+  private boolean reviewsSide(Action action, String word, Set<String> present) {
+    View before = action.before();
+    return findUndone(action) == null
+        && before.listSideWords().contains(word)
+        && before.conflicts.stream()
+            .filter(conflict -> conflict.kind() == Conflict.Kind.CONCURRENT_CONDITION)
+            .filter(conflict -> !action.after().conflicts.contains(conflict))
+            .map(Conflict::node)
+            .anyMatch(
+                node ->
+                    before.getPath(node).contains(action.node())
+                        && readConditions(action.after(), action.after().getPath(node))
+                            .containsAll(present));
+  }
+
+  /** An undone edit, an undo and a revert review no conflict that {@code word} had. */
+  private boolean isCancelledReview(List<Action> actions, Action action, String word) {
+    Action undone = findUndone(action);
+    if (undone != null && findUndone(undone) == null) {
+      return hasConditionConflict(action.before(), word)
+          || hasConditionConflict(undone.before(), word);
+    }
+    return hasConditionConflict(action.before(), word)
+        && actions.stream()
+            .map(this::findUndone)
+            .anyMatch(other -> other != null && other.index() == action.index());
+  }
+
+  private Action findUndone(Action action) {
+    return revertedByIndex.getOrDefault(action.index(), action.undone());
+  }
+
+  /** Returns whether a concurrent move of {@code word} takes it out of the node of {@code mark}. */
   private static boolean leavesMarkedNode(
       View view, List<Action> actions, Action mark, String word) {
     List<Id> path = mark.after().getWordPath(word);
@@ -210,12 +273,7 @@ class ConditionWorkload extends StructureWorkload {
    * or attributes, or the word is in a side.
    */
   private boolean isListed(View view, String word) {
-    if (view.listSideWords().contains(word)
-        || view.conflicts.stream()
-            .anyMatch(
-                conflict ->
-                    conflict.kind() == Conflict.Kind.CONCURRENT_CONDITION
-                        && view.getWordPath(word).contains(conflict.node()))) {
+    if (view.listSideWords().contains(word) || hasConditionConflict(view, word)) {
       return true;
     }
     List<View> views = new ArrayList<>(List.of(view));
@@ -239,13 +297,25 @@ class ConditionWorkload extends StructureWorkload {
                         .anyMatch(path::contains));
   }
 
+  private static boolean hasConditionConflict(View view, String word) {
+    return view.conflicts.stream()
+        .anyMatch(
+            conflict ->
+                conflict.kind() == Conflict.Kind.CONCURRENT_CONDITION
+                    && view.getWordPath(word).contains(conflict.node()));
+  }
+
   private static boolean hasOpenConflict(View view) {
     return view.conflicts.stream().anyMatch(conflict -> NAME.equals(conflict.attribute()));
   }
 
   private static Set<String> readConditions(View view, String word) {
+    return readConditions(view, view.getWordPath(word));
+  }
+
+  private static Set<String> readConditions(View view, List<Id> path) {
     Set<String> values = new HashSet<>();
-    for (Id id : view.getWordPath(word)) {
+    for (Id id : path) {
       values.add(view.findNode(id).attributes().get(NAME));
     }
     values.remove(null);

@@ -75,13 +75,11 @@ class SideRangeSeedsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "the part lacks the record", symptom = "lost condition")
   void restoredMarkOfContentThatIsSplitOffDuringItsRemovalIsListed() {
     assertHistoriesPass(WorkloadType.CONDITIONS, ClockMode.OFFLINE, 509593);
   }
 
   @Test
-  @ExpectedToFail(value = "a restored mark keeps the split", symptom = "visible undo of RELABEL")
   void undoneRemovalOfAMarkLeavesAConcurrentUndoOfTheFirstOfTwoSplits() {
     assertHistoriesPass(WorkloadType.CONDITIONS, ClockMode.LIVE, 608822);
   }
@@ -103,7 +101,6 @@ class SideRangeSeedsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "the join has closed the conflict", symptom = "conditions after a split")
   void undoOfASplitKeepsTheMarksOfAPartThatWasJoinedAndSeparated() {
     assertHistoriesPass(WorkloadType.CONDITIONS, ClockMode.LIVE, 905264);
   }
@@ -114,7 +111,6 @@ class SideRangeSeedsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "the second mark releases the split", symptom = "unseen condition")
   void splitStaysIfItsMarkedFirstPartIsSplitAndMarkedAgainDuringItsUndo() {
     assertHistoriesPass(WorkloadType.CONDITIONS, ClockMode.LIVE, 1406314);
   }

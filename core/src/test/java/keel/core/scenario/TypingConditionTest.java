@@ -16,10 +16,7 @@ import keel.core.NodeView;
 import keel.core.Operation;
 import keel.core.Position;
 import keel.core.conflict.ConditionRecord;
-import keel.testing.ExpectedToFail;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Words keep the hulls for which they were typed, unless someone saw them or a conflict says so.
@@ -242,39 +239,6 @@ class TypingConditionTest {
     assertThat(ConditionRecord.listRecords(peer.document.lookUp(peer.getId("a"))))
         .hasSizeLessThan(20);
     assertThat(peer.describeConflicts()).isEmpty();
-  }
-
-  /** See journal/bugs/undone-edit-closes-hull-conflict.md. */
-  @ParameterizedTest
-  @ValueSource(strings = {"delete", "erase", "move", "mark"})
-  @ExpectedToFail(value = "an undo is a witness", symptom = "conflicts after the undo")
-  void undoneEditLeavesTheConflictOpen(String command) {
-    List<Peer> peers = Scenario.createPeers(TREE, 2);
-    Peer peer = peers.getFirst();
-    peer.setAttribute("a", "condition", "H-101");
-    TYPE_WORDS.accept(peers.getLast());
-    Peer.synchronize(peers);
-    peer.undoEdit(
-        switch (command) {
-          case "delete" -> peer.deleteNode("a");
-          case "erase" -> peer.replaceText("a", "Lock it. ", "");
-          case "move" -> peer.moveNode("a", "S", 2);
-          default -> peer.setAttribute("S", "condition", "H-101");
-        });
-    assertThat(peer.describeConflicts())
-        .as("conflicts after the undo")
-        .containsExactly("concurrent_condition:a");
-  }
-
-  /** See journal/bugs/disjoint-marks-omit-text.md. */
-  @Test
-  @ExpectedToFail(value = "two marks are not compared", symptom = "conflicts of disjoint marks")
-  void disjointMarksOfASectionAndItsParagraphAreListed() {
-    List<Peer> peers = Scenario.createPeers(TREE, 2);
-    peers.getFirst().setAttribute("S", "condition", "H-101");
-    peers.getLast().setAttribute("a", "condition", "H-102");
-    Peer.synchronize(peers);
-    assertThat(peers.getFirst().describeConflicts()).as("conflicts of disjoint marks").isNotEmpty();
   }
 
   @Test

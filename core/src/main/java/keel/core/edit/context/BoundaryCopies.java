@@ -72,6 +72,19 @@ public record BoundaryCopies(EditContext edit) {
     insertCopy(node.getFamily(kind), findSeenEnd(node, kind), owner);
   }
 
+  /** Gives {@code heir} a copy of each end of {@code part} of which {@code owner} has one. */
+  public void passEnds(Node part, long owner, long heir) {
+    for (EntryKind kind : Boundaries.KINDS) {
+      Node last = kind == EntryKind.TEXT_BOUNDARY ? findLastTextMember(part) : part;
+      Entry.Boundary end = findEnd(last, kind);
+      if (end != null
+          && listCopies(last.getFamily(kind), kind, owner).stream()
+              .anyMatch(copy -> copy.member() == end.member())) {
+        insertCopy(last.getFamily(kind), end, heir);
+      }
+    }
+  }
+
   /**
    * Call it before {@code node} gets text, which the undo of a section's split could not pass on.
    */

@@ -21,6 +21,7 @@ import keel.core.state.Entry;
 import keel.core.state.EntryKind;
 import keel.core.state.KeyRange;
 import keel.core.state.Node;
+import keel.core.state.OrderKeys;
 import keel.core.state.PackedIds;
 import keel.core.state.Run;
 import keel.core.state.SiteTable;
@@ -43,6 +44,10 @@ public final class TextRecorder {
   /** Typed or restored characters of {@code family}, the first of which has {@code key}. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   public record Insertion(long family, int[] key, long firstId) {}
+
+  /** Characters of {@code family} from {@code key} on, which a site had typed or restored. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  public record Erasure(long family, int[] key, int siteIndex) {}
 
   private interface RemovalListener {
     void onRemoval(int[] key, String characters, long copy);
@@ -75,6 +80,7 @@ public final class TextRecorder {
 
   private final Map<Long, Integer> nextGenerations = new HashMap<>();
   private final List<Insertion> insertions = new ArrayList<>(1);
+  private final List<Erasure> erasures = new ArrayList<>(0);
   private long lastMergeId = PackedIds.NONE;
   private boolean storesMergeAtSplit = true;
 
@@ -280,6 +286,12 @@ public final class TextRecorder {
     insertions.clear();
   }
 
+  /** Reports each result of {@link #removeCharacters} once, except for initial text. */
+  public void drainErasures(Consumer<Erasure> consumer) {
+    erasures.forEach(consumer);
+    erasures.clear();
+  }
+
   /** Inserts a new copy of the characters of {@code text}, under their keys. */
   public void restoreCharacters(long family, Text text) {
     text.forEachRun(
@@ -302,6 +314,11 @@ public final class TextRecorder {
               family,
               new Entry.Tombstone(edit.createId(), generation, key, characters, copy));
           nextGenerations.put(family.id, generation + 1);
+          int siteIndex =
+              copy == Run.ORIGINAL ? OrderKeys.getSiteIndex(key) : PackedIds.getSiteIndex(copy);
+          if (siteIndex != SiteTable.INITIAL_SITE) {
+            erasures.add(new Erasure(family.id, key, siteIndex));
+          }
         });
   }
 

@@ -40,7 +40,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param base what the author saw, or null for the present state
  */
-public record ConditionRecorder(EditContext edit, TreeResolver tree, @Nullable BaseVersion base) {
+public record ConditionRecorder(
+    EditContext edit,
+    TreeResolver tree,
+    ClosedConflicts closedConflicts,
+    @Nullable BaseVersion base) {
   /** Beyond this many typing records in a family, the unused ones are removed. */
   private static final int MIN_PRUNED_COUNT = 16;
 
@@ -55,6 +59,7 @@ public record ConditionRecorder(EditContext edit, TreeResolver tree, @Nullable B
 
   /** Records the conditions of the new characters, and the nodes whose own have been written. */
   public void recordChanges() {
+    closedConflicts.addRemovedContent();
     edit.texts.drainInsertions(this::recordTyping);
     for (Node node : List.copyOf(edit.nodes.getTouchedNodes())) {
       Node former = NodeTable.getBefore(node);
@@ -97,8 +102,13 @@ public record ConditionRecorder(EditContext edit, TreeResolver tree, @Nullable B
     LongList seenIds = listChangeIds(path);
     seenIds.removeIf((long id) -> !isSeen(id));
     int hash = hasSeenConditions(path) ? path.hash : ConditionRecord.UNKNOWN_HASH;
+    ConditionRecord erasure = closedConflicts.findUndoneErasure(family.id);
+    if (erasure != null) {
+      hash = erasure.hash();
+      seenIds = LongList.of(erasure.context());
+    }
     if (latest == null
-        ? path.isEmpty()
+        ? path.isEmpty() && erasure == null
         : hash == latest.hash() && seenIds.longStream().allMatch(latest::coversId)) {
       return;
     }
@@ -112,7 +122,7 @@ public record ConditionRecorder(EditContext edit, TreeResolver tree, @Nullable B
             Kind.TYPING,
             insertion.firstId(),
             hash,
-            path.getParentHash(),
+            erasure == null ? path.getParentHash() : erasure.parentHash(),
             seenIds));
   }
 
@@ -196,12 +206,14 @@ public record ConditionRecorder(EditContext edit, TreeResolver tree, @Nullable B
       return;
     }
     kindsById.put(holder, Kind.CHANGE);
+    closedConflicts.addSubtree(node);
     // The record covers the whole subtree, but the author of a split or join reviews no conflict.
     if (isSplit || isMerged) {
       addConflicts(before, source, holder, unreviewedIds);
     }
     if (formerHost != null) {
       addConflicts(before, formerHost, holder, unreviewedIds);
+      closedConflicts.addJoinedPart(node, formerHost);
     }
   }
 
@@ -260,6 +272,9 @@ public record ConditionRecorder(EditContext edit, TreeResolver tree, @Nullable B
   }
 
   private void writeRecord(Node node, Kind kind) {
+    if (kind == Kind.CHANGE) {
+      closedConflicts.addSubtree(node);
+    }
     List<ConditionRecord> replaced = listReplacedRecords(node, kind);
     insertRecord(node, kind, PackedIds.NONE);
     replaced.forEach(record -> edit.removeEntry(node.id, record.id()));
@@ -305,7 +320,7 @@ public record ConditionRecorder(EditContext edit, TreeResolver tree, @Nullable B
   }
 
   /** Returns null if a deleted ancestor is not fetched yet, which must not refuse the edit. */
-  private static @Nullable ConditionPath findPath(NodeSource nodes, Node node) {
+  static @Nullable ConditionPath findPath(NodeSource nodes, Node node) {
     try {
       return ConditionPath.read(nodes, Joins.listMembers(nodes, findHost(nodes, node)));
     } catch (ArchiveUnavailableException e) {
@@ -313,7 +328,7 @@ public record ConditionRecorder(EditContext edit, TreeResolver tree, @Nullable B
     }
   }
 
-  private static Node findHost(NodeSource nodes, Node node) {
+  static Node findHost(NodeSource nodes, Node node) {
     long host = Joins.findHost(nodes, nodes.resolveUndonePart(node));
     return host == node.id ? node : nodes.getNode(host);
   }

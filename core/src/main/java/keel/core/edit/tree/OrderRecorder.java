@@ -78,7 +78,9 @@ public final class OrderRecorder {
         changed.add(node);
       }
     }
-    if (!changed.isEmpty()) {
+    if (changed.isEmpty()) {
+      conditions.closedConflicts().writeRecords();
+    } else {
       textFinisher.run(); // The entries take the last ids, by which the next edit finds them.
       OrderRecorder recorder =
           new OrderRecorder(
@@ -89,6 +91,7 @@ public final class OrderRecorder {
           edit.nodes.queryFrozen(() -> recorder.listPositionedGridNodes(changed));
       conditions.recordPositions(positioned, recorder.before);
       conditions.recordPositions(gridNodes, recorder.before);
+      conditions.closedConflicts().writeRecords();
       recorder.writeEntries();
     }
   }

@@ -282,6 +282,11 @@ public final class ValueOperations {
       // They keep the former value, which a concurrent part of theirs may lack.
       for (Node part : AttributeScopes.listInheritingParts(edit.nodes, node, name)) {
         insertScope(part, name, AttributeScopes.listExtentIds(edit.nodes, part));
+        // The undo of an earlier split would extend their value to the next part.
+        for (Entry.Value copy : listValues(part, kind, name)) {
+          listValues(node, kind, name)
+              .forEach(value -> copies.passEnds(part, value.id(), copy.id()));
+        }
       }
     }
     earlier.forEach(scope -> edit.removeEntry(node.id, scope.id()));
