@@ -51,9 +51,10 @@ The workload `typed_conditions` is new. In both workloads a word now counts as s
 | A mark of the paragraph itself hid that it had been moved from under the mark of its words. | 2 of 50,000 | Records also have the conditions of the ancestors alone. |
 | A mark counted as having seen a split that its author saw undone, and that a concurrent edit kept or redid. | 3 of 80,000 | Its scope covers the undo. |
 | A dismissal was a fingerprint, which a split or an erased word changes. | by reading | A dismissal is a change record. |
-
-A move out of a concurrently marked section wins, with no conflict: its words have the hulls for which they were written. Finding it would need a read of each node's former ancestors.
-The checker allows that also for words that the mover had not seen, if they were written before the mark.
+| Two changes on one path were never compared. | by a tester | A change is [an arrival too](bugs/disjoint-marks-omit-text.md). |
+| A move out of a concurrently marked section took words from the mark that the mover had not seen. | 3 of 3,000 | A moved node [reads its former ancestors](bugs/move-leaves-concurrent-hull-mark.md). |
+| A change of a first part covered the words that a concurrent undo of the split returned. | 1 of 20,000 | It is no witness of that text. |
+| The revert of a mark removed its redo, whose author had undone a split. | 1 of 20,000 | Such a change is an arrival. |
 
 ## Cost
 

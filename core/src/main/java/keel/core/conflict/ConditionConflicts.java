@@ -6,7 +6,6 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -27,7 +26,12 @@ public final class ConditionConflicts {
    * @param seenChangeIds the changes on its path that are not among its causes
    * @param wordIds a character of each arrival of words in it
    */
-  public record Summary(int seenHash, LongList seenChangeIds, LongList wordIds) {}
+  public record Summary(
+      int seenHash,
+      LongList seenChangeIds,
+      LongList wordIds,
+      boolean hasArrival,
+      boolean hasDeparture) {}
 
   private ConditionConflicts() {}
 
@@ -42,13 +46,33 @@ public final class ConditionConflicts {
 
   /** Returns a side for each arrival in the visible text of {@code members}, then each change. */
   public static List<Conflict.Side> findSides(NodeSource nodes, List<Node> members) {
-    if (!isCandidate(nodes, members)) {
-      return List.of();
+    Set<Conflict.Side> sides = new LinkedHashSet<>(0);
+    Set<Conflict.Side> changeSides = new LinkedHashSet<>(0);
+    if (isCandidate(nodes, members)) {
+      addArrivalSides(nodes, members, sides, changeSides);
     }
+    for (Node member : members) {
+      for (ConditionPath.Change change : Departures.listMissedChanges(nodes, members, member)) {
+        sides.add(
+            new Conflict.Side(
+                Conflict.Action.MOVE,
+                nodes.sites.unpack(member.placement.id()),
+                null,
+                nodes.sites.unpack(member.id)));
+        changeSides.add(createChangeSide(nodes, change));
+      }
+    }
+    sides.addAll(changeSides);
+    return List.copyOf(sides);
+  }
+
+  private static void addArrivalSides(
+      NodeSource nodes,
+      List<Node> members,
+      Set<Conflict.Side> sides,
+      Set<Conflict.Side> changeSides) {
     ConditionPath path = ConditionPath.read(nodes, members);
     LongSet listedCauses = listCausesOfAncestors(nodes, path);
-    List<Conflict.Side> sides = new ArrayList<>();
-    Set<Conflict.Side> changeSides = new LinkedHashSet<>();
     for (Arrival arrival : Arrival.listArrivals(nodes, members, path)) {
       List<Mismatch> mismatches = new Witnesses(nodes, arrival, path).listMismatches();
       mismatches.removeIf(mismatch -> listedCauses.contains(mismatch.getCause()));
@@ -61,17 +85,18 @@ public final class ConditionConflicts {
           listedCauses.add(mismatch.getCause());
         }
         if (mismatch.change() != null) {
-          changeSides.add(
-              new Conflict.Side(
-                  Conflict.Action.EDIT,
-                  nodes.sites.unpack(mismatch.getCause()),
-                  null,
-                  nodes.sites.unpack(mismatch.change().holder().id)));
+          changeSides.add(createChangeSide(nodes, mismatch.change()));
         }
       }
     }
-    sides.addAll(changeSides);
-    return sides;
+  }
+
+  private static Conflict.Side createChangeSide(NodeSource nodes, ConditionPath.Change change) {
+    return new Conflict.Side(
+        Conflict.Action.EDIT,
+        nodes.sites.unpack(change.record().origin()),
+        null,
+        nodes.sites.unpack(change.holder().id));
   }
 
   /**
@@ -81,7 +106,11 @@ public final class ConditionConflicts {
    */
   public static @Nullable Summary findSummary(
       NodeSource nodes, ConditionPath path, List<Node> members, boolean includesAncestors) {
-    if (!includesAncestors && !mayHaveConflict(nodes, path, members)) {
+    boolean hasDeparted = hasMissedChange(nodes, members);
+    for (ConditionPath step = path.parent; includesAncestors && step != null; step = step.parent) {
+      hasDeparted |= hasMissedChange(nodes, List.of(step.node));
+    }
+    if (!includesAncestors && !hasDeparted && !mayHaveConflict(nodes, path, members)) {
       return null;
     }
     LongSet listedCauses = listCausesOfAncestors(nodes, path);
@@ -100,10 +129,10 @@ public final class ConditionConflicts {
         }
       }
     }
-    if (includesAncestors && causes.addAll(listedCauses)) {
+    if ((includesAncestors && causes.addAll(listedCauses)) || hasDeparted) {
       seenHashes.add(ConditionRecord.UNKNOWN_HASH);
     }
-    if (causes.isEmpty()) {
+    if (seenHashes.isEmpty()) {
       return null;
     }
     LongList seenChangeIds = new LongArrayList(0);
@@ -115,7 +144,14 @@ public final class ConditionConflicts {
     return new Summary(
         seenHashes.size() == 1 ? seenHashes.iterator().nextInt() : ConditionRecord.UNKNOWN_HASH,
         seenChangeIds,
-        wordIds);
+        wordIds,
+        !causes.isEmpty(),
+        hasDeparted);
+  }
+
+  private static boolean hasMissedChange(NodeSource nodes, List<Node> members) {
+    return members.stream()
+        .anyMatch(member -> !Departures.listMissedChanges(nodes, members, member).isEmpty());
   }
 
   /** Reads no ancestor of unedited content, and no character where no record is near. */

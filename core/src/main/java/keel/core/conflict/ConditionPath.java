@@ -95,19 +95,35 @@ public final class ConditionPath {
     return parent == null ? 0 : parent.hash;
   }
 
-  /**
-   * Returns the changes of this node whose authors may not have seen its conditions combined. Their
-   * combination can leave a text for no hull.
-   */
+  /** Returns the changes of this node that a concurrent one may have combined with, or removed. */
   List<Change> listCombinedChanges() {
-    return conditions.size() < 2
-        ? List.of()
-        : changes.stream()
-            .filter(change -> change.path.depth == depth && change.record.hash() != hash)
-            .filter(
-                change ->
-                    change.record.parentHash() != getParentHash() || getConditions(node).size() > 1)
-            .toList();
+    List<Change> combined = new ArrayList<>(0);
+    for (Change change : changes) {
+      if (change.path.depth == depth
+          && change.record.hash() != hash
+          && (isCombined(change.record) || isLostAfterUndo(change))) {
+        combined.add(change);
+      }
+    }
+    return combined;
+  }
+
+  /** Two conditions that nobody has seen together can leave a text for no hull. */
+  private boolean isCombined(ConditionRecord change) {
+    return conditions.size() > 1
+        && (change.parentHash() != getParentHash() || getConditions(node).size() > 1);
+  }
+
+  /** The revert of a mark keeps no split, so it can reach content that its author saw outside. */
+  private boolean isLostAfterUndo(Change change) {
+    return change.holder.id == node.id
+        && change.record.hash() != change.record.parentHash()
+        && node.hasKind(EntryKind.WITHDRAWAL)
+        && getConditions(node).isEmpty();
+  }
+
+  boolean hasConditionsOf(ConditionPath other) {
+    return conditions.containsAll(other.conditions);
   }
 
   /** Returns whether the path has neither a condition nor a change. */

@@ -4,6 +4,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import keel.core.conflict.ConditionPath.Change;
+import keel.core.state.Entry;
+import keel.core.state.EntryKind;
+import keel.core.state.KeyRange;
 import keel.core.state.Node;
 import keel.core.state.NodeSource;
 import keel.core.state.PackedIds;
@@ -128,6 +131,11 @@ final class Witnesses {
         && !(arrival.isWholeNode() && wasInside.test(arrival.node()))) {
       return false;
     }
+    if (arrival.kind() == Arrival.Kind.WORDS
+        && change.path().depth == path.depth
+        && hasSeenUndoneSplit(change.record())) {
+      return false;
+    }
     List<Node> carriers = new ArrayList<>();
     if (arrival.node().id != path.node.id && arrival.node().id != change.holder().id) {
       carriers.add(arrival.node());
@@ -146,6 +154,20 @@ final class Witnesses {
       }
     }
     return true;
+  }
+
+  /** A context covers the words of the next part too, which a concurrent undo can bring back. */
+  private boolean hasSeenUndoneSplit(ConditionRecord change) {
+    Node family = nodes.getTextFamily(arrival.node());
+    return family.<Entry.Withdrawal>getList(EntryKind.WITHDRAWAL).stream()
+        .anyMatch(
+            undo ->
+                undo.entryKind() == EntryKind.TEXT_BOUNDARY
+                    && undo.reference() != arrival.node().id
+                    && change.coversId(undo.entryId())
+                    && !change.coversId(undo.id())
+                    && KeyRange.findOwner(family, EntryKind.TEXT_BOUNDARY, undo.key(), nodes.sites)
+                        == arrival.node().id);
   }
 
   /** A concurrent move or split can take content from under the change that its author saw. */

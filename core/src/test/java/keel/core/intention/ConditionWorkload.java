@@ -134,8 +134,10 @@ class ConditionWorkload extends StructureWorkload {
             .filter(action -> choosesConditions(action, word))
             .filter(action -> !isCancelledReview(actions, action, word))
             .toList();
+    List<Action> sideReviews =
+        actions.stream().filter(action -> reviewsSide(action, word, present)).toList();
     if (!present.isEmpty()
-        && actions.stream().noneMatch(action -> reviewsSide(action, word, present))
+        && sideReviews.isEmpty()
         && choices.stream()
             .noneMatch(choice -> readConditions(choice.after(), word).containsAll(present))) {
       return new Violation("unseen condition", word + " " + present);
@@ -151,7 +153,8 @@ class ConditionWorkload extends StructureWorkload {
         continue; // The action has no effect on the word, which keeps its conditions.
       }
       for (String value : added) {
-        if (actions.stream().noneMatch(other -> removesCondition(other, action, word, value))
+        if (sideReviews.stream().noneMatch(later -> later.after().contains(action))
+            && actions.stream().noneMatch(other -> removesCondition(other, action, word, value))
             && choices.stream()
                 .noneMatch(
                     later ->
@@ -214,13 +217,17 @@ class ConditionWorkload extends StructureWorkload {
     return revertedByIndex.getOrDefault(action.index(), action.undone());
   }
 
-  /** Returns whether a concurrent move of {@code word} takes it out of the node of {@code mark}. */
+  /**
+   * Returns whether a concurrent move takes {@code word} out of the node of {@code mark}, and the
+   * mover had seen it or that node is deleted.
+   */
   private static boolean leavesMarkedNode(
       View view, List<Action> actions, Action mark, String word) {
     List<Id> path = mark.after().getWordPath(word);
     Id marked = path.stream().filter(node -> hasNewCondition(mark, node)).findFirst().orElse(null);
     return actions.stream()
         .filter(move -> !mark.after().contains(move) && !move.after().contains(mark))
+        .filter(move -> move.after().showsWord(word) || !view.nodes.containsKey(marked))
         .anyMatch(
             move ->
                 move.moved().stream()
@@ -255,13 +262,24 @@ class ConditionWorkload extends StructureWorkload {
         };
   }
 
-  /** A concurrent command that positions {@code word} keeps it from the condition too. */
+  private static boolean hasValue(View view, Id id, String value) {
+    NodeView node = view.findNode(id);
+    return node != null && value.equals(node.attributes().get(NAME));
+  }
+
+  /**
+   * A concurrent command that positions {@code word} keeps it from the condition too, as does the
+   * removal of a mark that a listed conflict says it lacks.
+   */
   private static boolean removesCondition(
       Action other, Action addition, String word, String value) {
     if (readConditions(other.after(), word).contains(value)) {
       return false;
     }
     return readConditions(other.before(), word).contains(value)
+        || (hasConditionConflict(other.before(), word)
+            && hasValue(other.before(), other.node(), value)
+            && !hasValue(other.after(), other.node(), value))
         || (!addition.after().contains(other)
             && Stream.of(other.before(), other.after())
                 .anyMatch(view -> view.getWordPath(word).contains(other.node()))

@@ -116,6 +116,22 @@ class SideRangeSeedsTest {
   }
 
   @Test
+  void wordsThatAMoverHadNotSeenKeepTheirConcurrentMarkOrAreListed() {
+    assertHistoriesPass(WorkloadType.TYPED_CONDITIONS, ClockMode.LIVE, 584);
+    assertHistoriesPass(WorkloadType.TYPED_CONDITIONS, ClockMode.OFFLINE, 12414, 13962);
+  }
+
+  @Test
+  void changeOfAPartIsNoWitnessOfTheWordsThatAnUndoneSplitReturns() {
+    assertHistoriesPass(WorkloadType.TYPED_CONDITIONS, ClockMode.OFFLINE, 16181);
+  }
+
+  @Test
+  void revertOfAMarkThatIsRedoneOverAnUndoneSplitIsListed() {
+    assertHistoriesPass(WorkloadType.CONDITIONS, ClockMode.LIVE, 28493);
+  }
+
+  @Test
   void nodeThatTwoUndosShowUnderAMarkIsListed() {
     assertHistoriesPass(WorkloadType.CONDITIONS, ClockMode.OFFLINE, 509905);
   }

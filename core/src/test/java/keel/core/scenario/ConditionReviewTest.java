@@ -154,6 +154,28 @@ class ConditionReviewTest {
   }
 
   @Test
+  void moveOutOfAConcurrentlyMarkedSectionIsListedUntilItsReview() {
+    for (String command : List.of("dismissal", "mark", "undo of the mark", "undo of the move")) {
+      List<Peer> peers = Scenario.createPeers(TREE, 2);
+      Peer marker = peers.getFirst();
+      marker.spliceText("a", 0, 0, "Lock it. ");
+      Id mark = setCondition(marker, "S", "H-101");
+      Id move = peers.getLast().moveNode("a", "T", 0);
+      assertConflictNamesSection(peers, command);
+      String conflictId = marker.document.listConflicts().getFirst().id();
+      Id _ =
+          switch (command) {
+            case "dismissal" -> marker.apply(new Operation.Dismiss(conflictId));
+            case "mark" -> setCondition(marker, "T", "H-101");
+            case "undo of the mark" -> marker.undoEdit(mark);
+            default -> peers.getLast().undoEdit(move);
+          };
+      Peer.synchronize(peers);
+      assertThat(marker.describeConflicts()).as(command).isEmpty();
+    }
+  }
+
+  @Test
   void equalOrRemovedMarkOnOnePathIsNoConflict() {
     Scenario.parseTree(TREE)
         .editOffline(peer -> setCondition(peer, "S", "H-101"))

@@ -171,7 +171,10 @@ public final class ClosedConflicts {
     NodeSource before = createFormerSource();
     if (AttributeScopes.lacksConditionChange(before, formerHost, part.id)) {
       writeClosure(
-          formerHost.id, Kind.JOINED_PART, part.id, new Summary(0, LongList.of(), LongList.of()));
+          formerHost.id,
+          Kind.JOINED_PART,
+          part.id,
+          new Summary(0, LongList.of(), LongList.of(), false, false));
     }
   }
 
@@ -199,10 +202,11 @@ public final class ClosedConflicts {
 
   private void addConflict(Node root, long nodeId, @Nullable Summary summary) {
     if (summary != null && !conflictsByNode.containsKey(nodeId)) {
-      boolean staysOpen =
-          isUndo
-              && !undoneReopenings.contains(nodeId)
-              && findSummary(edit.nodes, nodeId, nodeId == root.id) != null;
+      Summary present =
+          isUndo && !undoneReopenings.contains(nodeId)
+              ? findSummary(edit.nodes, nodeId, nodeId == root.id)
+              : null;
+      boolean staysOpen = present != null && (summary.hasArrival() || present.hasDeparture());
       conflictsByNode.put(nodeId, new OpenConflict(root.id, summary, staysOpen));
     }
   }

@@ -18,6 +18,7 @@ import keel.core.conflict.ConditionConflicts;
 import keel.core.conflict.ConditionPath;
 import keel.core.conflict.ConditionRecord;
 import keel.core.conflict.ConditionRecord.Kind;
+import keel.core.conflict.Departures;
 import keel.core.edit.context.BaseVersion;
 import keel.core.edit.context.EditContext;
 import keel.core.edit.context.TextRecorder;
@@ -293,6 +294,10 @@ public record ConditionRecorder(
     if (kind == Kind.CHANGE) {
       // The highest id of a site may be one that a delayed request did not see.
       content.addElements(0, tree.readFullContext(host, base == null ? _ -> {} : content::add));
+      for (Node member : Joins.listMembers(edit.nodes, host)) {
+        Departures.listFormerChanges(edit.nodes, member)
+            .forEach(change -> content.add(change.record().origin()));
+      }
     } else {
       content.removeIf((long id) -> edit.isOwnSite(id));
     }
