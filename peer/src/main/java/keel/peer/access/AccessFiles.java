@@ -28,14 +28,14 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The revocations are stored again as {@code access.ID} for the id of each. An older copy of the
  * directory cannot overwrite that name, and the name still identifies the revocation if the content
- * is damaged.
+ * is damaged. A backup also has an empty marker {@code backup-revocation-ID} for each.
  */
 final class AccessFiles {
   static final String STATE_FILE_NAME = "access";
   static final String ROSTER_FILE_NAME = "devices";
   private static final String INVITATION_FILE_NAME = "invitation";
   static final String DAMAGE_MESSAGE =
-      "the file \"access\" and its copies are damaged, so this peer admits no device until a member"
+      "the file \"access\" and its copies are damaged or missing, so this peer admits no device until a member"
           + " has sent it the revocations again; if it stays unlinked, restart it with --join and a"
           + " current invitation";
 
@@ -49,6 +49,9 @@ final class AccessFiles {
   /** The suffix of a format-2 copy has 8 digits, and is no id. */
   static final Pattern STATE_FILE_PATTERN =
       Pattern.compile(STATE_FILE_NAME + "(\\.(\\p{XDigit}{8}){1,2})?");
+
+  private static final String MARKER_PREFIX = "backup-revocation-";
+  static final Pattern MARKER_PATTERN = Pattern.compile(MARKER_PREFIX + "\\p{XDigit}{16}");
 
   private final DataDirectory directory;
   private final UUID manualId;
@@ -82,6 +85,7 @@ final class AccessFiles {
       }
     }
     storedIds.addAll(state.listRevocationIds());
+    storedIds.addAll(listMarkedIds());
     if (hasDamagedFile && storedIds.isEmpty()) {
       // Only the invitation can name the latest revocation. Without one, no state covers the id 0.
       storedIds.add(
@@ -92,6 +96,29 @@ final class AccessFiles {
     }
     logWarning(DAMAGE_MESSAGE);
     return new AccessState(manualId, manifestSecret, storedIds);
+  }
+
+  /** Returns the names of the markers that a backup of {@code directory} gets. */
+  static List<String> planMarkers(DataDirectory directory) {
+    return directory.listSideFiles(COPY_NAME_PATTERN).stream()
+        .map(name -> MARKER_PREFIX + name.substring(STATE_FILE_NAME.length() + 1))
+        .toList();
+  }
+
+  /** Omits the ids whose copies exist, since those may remain from a join of another manual. */
+  private List<Long> listMarkedIds() {
+    List<String> namesWithCopy = planMarkers(directory);
+    return directory.listSideFiles(MARKER_PATTERN).stream()
+        .filter(name -> !namesWithCopy.contains(name))
+        .map(name -> HexFormat.fromHexDigitsToLong(name.substring(MARKER_PREFIX.length())))
+        .toList();
+  }
+
+  /** Returns whether the intact copies lack a revocation that a backup was written with. */
+  boolean lacksMarkedRevocation(byte[] manifestSecret) throws AccessException {
+    List<Long> markedIds = listMarkedIds();
+    return !markedIds.isEmpty()
+        && !markedIds.stream().allMatch(readState(manifestSecret, null)::coversRevocation);
   }
 
   /**
@@ -204,6 +231,7 @@ final class AccessFiles {
         directory.deleteSideFile(name);
       }
     }
+    directory.listSideFiles(MARKER_PATTERN).forEach(directory::deleteSideFile);
   }
 
   private byte[] encodeFile(byte[] content) {

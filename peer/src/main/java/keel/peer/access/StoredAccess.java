@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.UUID;
 import keel.peer.link.DeviceId;
 import keel.peer.link.Exclusion;
 import keel.storage.Manifest;
@@ -23,13 +22,29 @@ public final class StoredAccess {
     return names;
   }
 
+  /**
+   * Returns the empty files by which a copy of {@code directory} notices the loss of its
+   * revocations.
+   */
+  public static List<String> listMarkerNames(DataDirectory directory) {
+    List<String> names = new ArrayList<>(directory.listSideFiles(AccessFiles.MARKER_PATTERN));
+    names.addAll(AccessFiles.planMarkers(directory));
+    return names;
+  }
+
   /** Returns one message for each damaged file. The peer may be running. */
   public static List<String> verifyFiles(DataDirectory directory) throws AccessException {
-    UUID manualId = Objects.requireNonNull(directory.readManifest()).manualId();
-    return new AccessFiles(directory, manualId)
-        .listDamagedNames().stream()
-            .map(name -> name + " is corrupt: both halves are damaged")
-            .toList();
+    Manifest manifest = Objects.requireNonNull(directory.readManifest());
+    AccessFiles files = new AccessFiles(directory, manifest.manualId());
+    List<String> problems = new ArrayList<>();
+    files
+        .listDamagedNames()
+        .forEach(name -> problems.add(name + " is corrupt: both halves are damaged"));
+    if (files.lacksMarkedRevocation(manifest.secret())) {
+      problems.add(
+          "access is missing or damaged: no copy has the revocations with which the backup was written");
+    }
+    return problems;
   }
 
   public static void requireNotRefused(DataDirectory directory, @Nullable DeviceId self)

@@ -304,6 +304,10 @@ class RepairTest {
         runtime.await(joiner.appendHistory(edits.reversed().subList(start, start + partSize)));
       }
 
+      assertThat(Fixtures.openDirectory(joinerDisk.copyAfterKill()).verify().problems())
+          .singleElement()
+          .asString()
+          .contains("causal order");
       assertThatThrownBy(() -> runtime.await(joiner.scrubFiles()))
           .hasMessageContaining("causal order");
 

@@ -217,6 +217,29 @@ class RevocationTest {
   }
 
   @Test
+  void backupWithoutItsAccessFilesFailsVerificationAndAdmitsNoRevokedDevice() throws Exception {
+    PeerProcess office = startPeer("office");
+    PeerProcess lost = startPeer("lost", "--join", createInvitation(office));
+    awaitDeviceCount(office, 2);
+    lost.stop();
+    revoke(office, Instant.now(), "lost").requireSuccess();
+    office.kill();
+    Path backup = directory.resolve("backup");
+    Path restored = directory.resolve("restored");
+    KEEL.runCommand("backup", "--data", officeData, "--to", backup).requireSuccess();
+    KEEL.runCommand("verify", "--data", backup).requireSuccess();
+
+    for (Path file : listAccessFiles(backup)) {
+      Files.delete(file);
+    }
+
+    assertFailure(KEEL.runCommand("verify", "--data", backup), 1, "access is missing");
+    KEEL.runCommand("restore", "--from", backup, "--data", restored).requireSuccess();
+    assertFailure(KEEL.runCommand("verify", "--data", restored), 1, "access is missing");
+    assertFailure(KEEL.runCommand("invite", "--data", restored), 1, "admits no device");
+  }
+
+  @Test
   void peerWithoutAnIntactCopyAcceptsOnlyTheRevocationThatItLost() throws Exception {
     PeerProcess office = startPeer("office");
     String firstInvitation = createInvitation(office);
