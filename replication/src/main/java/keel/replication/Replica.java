@@ -124,8 +124,11 @@ public interface Replica {
    * Merges a composition, of which this replica may hold a part, and fails as {@link #mergeEdits}
    * does. Calls may overlap, and take effect in their order; if one fails, so do those that are in
    * progress behind it. Edits are merged meanwhile.
+   *
+   * @param published a live view of the version that the neighbours are told. What the replica
+   *     serves in place of {@code composition} depends on no other edit.
    */
-  CompletableFuture<Void> mergeComposition(Difference.Composition composition);
+  CompletableFuture<Void> mergeComposition(Difference.Composition composition, Version published);
 
   /** As {@link #mergeComposition}, for one edit that is too large for {@link #mergeEdits}. */
   CompletableFuture<Void> mergeLargeEdit(Edit edit);

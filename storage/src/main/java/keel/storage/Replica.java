@@ -67,8 +67,18 @@ public interface Replica {
    * ReplicaListener#onDocumentReplaced}, and leaves one of the {@link #listHistoryGaps}. The future
    * fails as {@link #appendRemoteEdits} does, and then nothing has changed. Calls may overlap: they
    * take effect in order, and a failure also fails those that wait behind it.
+   *
+   * <p>If the document holds most of it, only the rest is logged and served.
+   *
+   * @param published a live view of the edits that other peers can request from this one. That rest
+   *     depends on all edits of the document, so it is used only if they are among these.
    */
-  CompletableFuture<Void> mergeComposition(byte[] bytes);
+  CompletableFuture<Void> mergeComposition(byte[] bytes, Version published);
+
+  /** As {@link #mergeComposition(byte[], Version)}, for a peer that withholds no sendable edit. */
+  default CompletableFuture<Void> mergeComposition(byte[] bytes) {
+    return mergeComposition(bytes, getSendableVersion());
+  }
 
   /** As {@link #mergeComposition}, for one edit that would delay saves. It leaves no gap. */
   CompletableFuture<Void> mergeLargeEdit(Edit edit);

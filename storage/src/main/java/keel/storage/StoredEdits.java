@@ -64,7 +64,7 @@ public interface StoredEdits {
 
   /**
    * Returns whether each edit that is in {@code to} and not in {@code from} is stored, or is in a
-   * received composition that ends within {@code to}.
+   * received composition whose range and dependencies end within {@code to}.
    */
   default boolean hasDifferences(Version from, Version to) {
     return hasEdits(from, to);

@@ -107,7 +107,7 @@ class FragmentedHistoryTest {
 
   @Test
   @ExpectedToFail(
-      value = "a composition cannot be trimmed to what its receiver lacks",
+      value = "only the receiver can trim a composition, so the first one merges it whole",
       symptom = "(?s)200.*less than")
   void receiverThatHoldsMostOfACompositionDoesNotMergeItAgain() {
     createSource(1);
@@ -137,12 +137,14 @@ class FragmentedHistoryTest {
     mergeAsComposition(author, joinVersion);
   }
 
+  /** The source publishes nothing, so it keeps overlapping compositions as they came. */
   private void mergeAsComposition(Replica author, Version start) {
     runtime.await(
         source.mergeComposition(
             CompositionCodec.compress(
                     Composer.composeEdits(Fixtures.readMissing(runtime, author, start)))
-                .bytes()));
+                .bytes(),
+            FixedVersion.EMPTY));
   }
 
   private void editParagraph(Replica replica) {

@@ -4,7 +4,9 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import keel.core.Edit;
+import keel.core.FixedVersion;
 import keel.core.MalformedDataException;
+import keel.core.Version;
 import keel.core.composition.CounterRange;
 import keel.core.composition.StepComposer;
 import keel.core.state.SiteTable;
@@ -82,7 +84,24 @@ public final class Composer {
     if (!compositions.isEmpty()) {
       encoder = combineBlocks(encoder.finish(editCount, clock, List.of()), blockSize);
     }
-    return encoder.finish(editCount, clock, requests.listRequests());
+    return encoder.finish(editCount, clock, requests.listRequests(), collectDependencies());
+  }
+
+  /** Returns the dependencies of the compositions, except those that the range implies. */
+  private Version collectDependencies() {
+    FixedVersion.Builder dependencies = new FixedVersion.Builder();
+    for (EncodedComposition composition : compositions) {
+      composition
+          .getDependencies()
+          .forEachSite(
+              (site, counter) -> {
+                CounterRange range = ranges.get(sites.findIndex(site));
+                if (range == null || counter > range.to()) {
+                  dependencies.accept(site, counter);
+                }
+              });
+    }
+    return dependencies.build();
   }
 
   /** Adds the steps of the compositions to {@code editSteps}. One block at a time is objects. */

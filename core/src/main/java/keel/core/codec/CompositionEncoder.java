@@ -5,7 +5,9 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
 import java.util.Collection;
 import java.util.List;
 import keel.core.ByteWriter;
+import keel.core.FixedVersion;
 import keel.core.KeyedRequest;
+import keel.core.Version;
 import keel.core.composition.CounterRange;
 import keel.core.composition.NodeDelta;
 import keel.core.composition.StepComposer;
@@ -30,6 +32,11 @@ public final class CompositionEncoder {
   public CompositionEncoder(SiteTable sites, Collection<CounterRange> editRanges) {
     this.sites = sites;
     steps = new StepEncoder(editRanges);
+  }
+
+  /** Adds the net steps of {@code composer}, in blocks of the usual size. */
+  public void addBlocks(StepComposer composer) {
+    addBlocks(composer, Composer.BLOCK_SIZE);
   }
 
   /**
@@ -93,6 +100,12 @@ public final class CompositionEncoder {
 
   /** Returns the composition; {@code editCount} is 0 for a whole state. */
   public EncodedComposition finish(int editCount, long clock, List<KeyedRequest> requests) {
+    return finish(editCount, clock, requests, FixedVersion.EMPTY);
+  }
+
+  /** As {@link #finish(int, long, List)}; see {@link EncodedComposition#getDependencies}. */
+  public EncodedComposition finish(
+      int editCount, long clock, List<KeyedRequest> requests, Version dependencies) {
     if (openBlockSize > 0) {
       finishBlock();
     }
@@ -123,8 +136,17 @@ public final class CompositionEncoder {
       header.writeString(symbols.getSymbol(index));
     }
     header.writeVarint(blockCount);
-    if (!requests.isEmpty()) {
+    int dependencyCount = dependencies.countSites();
+    if (!requests.isEmpty() || dependencyCount > 0) {
       LatestRequests.writeRequests(header, requests);
+    }
+    if (dependencyCount > 0) {
+      header.writeVarint(dependencyCount);
+      dependencies.forEachSite(
+          (site, counter) -> {
+            header.writeLong(site);
+            header.writeVarint(counter);
+          });
     }
     return new EncodedComposition(
         List.of(header.toByteArray(), steps.finishSteps(), steps.finishText()));

@@ -11,6 +11,7 @@ import keel.core.EditRange;
 import keel.core.FixedVersion;
 import keel.core.KeyedRequest;
 import keel.core.MalformedDataException;
+import keel.core.Version;
 import keel.core.composition.CounterRange;
 import keel.core.state.SiteTable;
 import keel.core.state.VersionVector;
@@ -23,10 +24,11 @@ import keel.core.state.VersionVector;
  * header and more columns; see {@link FormatFourStepDecoder}. Immutable.
  *
  * <p>Layout of the header: the edit count; if that is 0, whether the state is provisional; the
- * highest timestamp; the counted sites; the counted symbols; the block count; and any {@link
- * LatestRequests}. A site is its id (8 bytes) and the length of its range. Unless that is 0, the
- * counter before the range and the {@link Site#omittedCounter} follow, and for a range that starts
- * the site, its device id and start timestamp.
+ * highest timestamp; the counted sites; the counted symbols; the block count; any {@link
+ * LatestRequests}; and after those any counted dependencies, each a site id (8 bytes) and a
+ * counter. A site is its id (8 bytes) and the length of its range. Unless that is 0, the counter
+ * before the range and the {@link Site#omittedCounter} follow, and for a range that starts the
+ * site, its device id and start timestamp.
  */
 public final class EncodedComposition {
   /**
@@ -58,6 +60,7 @@ public final class EncodedComposition {
 
   private final int blockCount;
   private final List<KeyedRequest> requests;
+  private final Version dependencies;
 
   /**
    * Decodes the header, and keeps {@code columns} without a copy.
@@ -87,6 +90,7 @@ public final class EncodedComposition {
     }
     blockCount = header.readInt(Integer.MAX_VALUE);
     requests = header.hasRemaining() ? List.copyOf(LatestRequests.readRequests(header)) : List.of();
+    dependencies = header.hasRemaining() ? readDependencies(header) : FixedVersion.EMPTY;
   }
 
   /** Returns the columns, which must not be modified. */
@@ -124,6 +128,14 @@ public final class EncodedComposition {
 
   public List<KeyedRequest> getRequests() {
     return requests;
+  }
+
+  /**
+   * Returns edits outside the range that a receiver must hold, although no step may name them. Only
+   * a composition that a receiver has trimmed has any: it omits the removals that those edits made.
+   */
+  public Version getDependencies() {
+    return dependencies;
   }
 
   public int getBlockCount() {
@@ -168,6 +180,19 @@ public final class EncodedComposition {
       header.writeVarint(site.deviceId());
       header.writeVarint(site.startTimestamp());
     }
+  }
+
+  private static Version readDependencies(ByteReader header) {
+    int siteCount = header.readCount();
+    FixedVersion.Builder counters = new FixedVersion.Builder(siteCount);
+    for (int index = 0; index < siteCount; index++) {
+      long site = header.readLong();
+      if (site <= 0) {
+        throw new MalformedDataException("composition depends on the invalid site " + site);
+      }
+      counters.accept(site, header.readInt(Edit.MAX_COUNTER));
+    }
+    return counters.build();
   }
 
   private static Site readSite(ByteReader header) {

@@ -3,10 +3,13 @@ package keel.core.composition;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import keel.core.Edit;
 import keel.core.MalformedDataException;
@@ -76,6 +79,10 @@ public final class NodeDelta {
 
   public boolean isEmpty() {
     return creation == null && countSteps() == 0;
+  }
+
+  public boolean hasRemovals() {
+    return !removedEntries.isEmpty() || !removedText.isEmpty();
   }
 
   /** Returns the number of entries and character ranges. */
@@ -164,15 +171,43 @@ public final class NodeDelta {
     insertedText = unseenText;
   }
 
+  /** Drops the removal of each entry and character that {@code current} does not have. */
+  public void dropAbsentRemovals(Node current) {
+    if (!removedEntries.isEmpty()) {
+      LongSet present = new LongOpenHashSet();
+      for (Entry entry : current.getEntries()) {
+        present.add(entry.id());
+      }
+      removedEntries.removeIf(id -> !present.contains(id));
+    }
+    if (!removedText.isEmpty()) {
+      CharacterSets.normalize(removedText);
+      List<CharacterRange> absent =
+          CharacterSets.subtract(removedText, listCharacters(current.text, range -> range));
+      removedText = CharacterSets.subtract(removedText, absent);
+    }
+  }
+
   private List<CharacterRange> listHeldCharacters(Text text, Int2ObjectMap<CounterRange> held) {
+    return listCharacters(
+        text,
+        range -> {
+          CounterRange counters = held.get(range.getAuthorIndex(node));
+          return counters == null
+              ? null
+              : range.selectCounters(node, counters.from(), counters.to());
+        });
+  }
+
+  /** Returns the normalized parts of the runs of {@code text} that {@code selectPart} returns. */
+  private static List<CharacterRange> listCharacters(
+      Text text, Function<CharacterRange, @Nullable CharacterRange> selectPart) {
     List<CharacterRange> ranges = new ArrayList<>();
     for (Run run : text.getRuns()) {
       for (long copy : run.copies()) {
-        CharacterRange range =
-            CharacterRange.ofIds(run.getSiteIndex(), run.getOffset(), run.length(), copy);
-        CounterRange counters = held.get(range.getAuthorIndex(node));
         CharacterRange part =
-            counters == null ? null : range.selectCounters(node, counters.from(), counters.to());
+            selectPart.apply(
+                CharacterRange.ofIds(run.getSiteIndex(), run.getOffset(), run.length(), copy));
         if (part != null) {
           ranges.add(part);
         }

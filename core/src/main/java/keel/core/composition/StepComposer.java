@@ -43,6 +43,24 @@ public final class StepComposer implements StepSink {
     return delta;
   }
 
+  /** Adds the steps of {@code added}, whose node from now on counts as touched. */
+  public void addDelta(NodeDelta added) {
+    NodeDelta.Creation creation = added.creation;
+    if (creation != null) {
+      createNode(
+          creation.initial(),
+          creation.type(),
+          creation.childFamily(),
+          creation.textFamily(),
+          creation.text());
+    }
+    NodeDelta delta = getDelta(added.node);
+    delta.insertedEntries.addAll(added.insertedEntries);
+    delta.removedEntries.addAll(added.removedEntries);
+    delta.insertedText.addAll(added.insertedText);
+    delta.removedText.addAll(added.removedText);
+  }
+
   /**
    * Returns the net steps in ascending order of node. A node whose steps all cancel is listed too,
    * as a receiver may hold the insertions and not the removals.

@@ -38,6 +38,7 @@ public final class CompositionMerge {
   private final Transaction fork;
   private final Header header;
   private final long clock;
+  private final @Nullable CompositionTrimmer trimmer;
 
   /** By site index, the composed edits that the state held before. */
   private final Int2ObjectMap<CounterRange> held = new Int2ObjectOpenHashMap<>();
@@ -59,10 +60,15 @@ public final class CompositionMerge {
   /**
    * Advances the fork's version by {@code compositions}, one of the {@link CompositionGroups}.
    *
+   * @param trimmer if given, gets the transformed steps
    * @throws MalformedDataException if that version lacks an edit that must precede a composition
    */
-  CompositionMerge(Transaction fork, List<EncodedComposition> compositions) {
+  CompositionMerge(
+      Transaction fork,
+      List<EncodedComposition> compositions,
+      @Nullable CompositionTrimmer trimmer) {
     this.fork = fork;
+    this.trimmer = trimmer;
     header = fork.header;
     clock = compositions.stream().mapToLong(EncodedComposition::getClock).max().orElseThrow();
     VersionVector startVersion = header.version.copy(header.sites);
@@ -137,6 +143,9 @@ public final class CompositionMerge {
       if (!isStateReduced) {
         block.deltas.forEach(delta -> fork.compositions.transform(delta, held));
       }
+      if (trimmer != null) {
+        block.deltas.forEach(trimmer::addDelta);
+      }
       deltas.addAll(block.deltas);
       // A state between two blocks may need a node that an incomplete document lacks.
       if (header.isComplete()) {
@@ -163,10 +172,23 @@ public final class CompositionMerge {
       int counter = header.version.getCounter(site.id());
       if (counter < site.omittedCounter()
           || (!site.isDeclared() && counter < Math.max(1, site.from()))) {
-        throw new MalformedDataException(
-            "composition depends on " + new Id(site.id(), counter + 1) + ", which this peer lacks");
+        throw createPredecessorError(site.id());
       }
     }
+    composition
+        .getDependencies()
+        .forEachSite(
+            (site, counter) -> {
+              if (header.version.getCounter(site) < counter) {
+                throw createPredecessorError(site);
+              }
+            });
+  }
+
+  private MalformedDataException createPredecessorError(long site) {
+    Id missing = new Id(site, header.version.getCounter(site) + 1);
+    return new MalformedDataException(
+        "composition depends on " + missing + ", which this peer lacks");
   }
 
   private void applySteps(List<NodeDelta> deltas) {

@@ -1,10 +1,12 @@
 package keel.core.property;
 
+import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -115,6 +117,67 @@ class CompositionPropertiesTest {
 
           assertEqualsDelivery(receiver.document, listEdits(List.copyOf(messages)));
         });
+  }
+
+  /**
+   * A relay trims bundles that it mostly holds. A receiver that holds the relay's earlier edits,
+   * and any others, must get the same state from the results, also if they are trimmed or composed
+   * again.
+   */
+  @Test
+  void trimmedCompositionsEqualTheirEdits() {
+    int[] trimmedCount = {0};
+    RandomHistory.forEachSeed(
+        80,
+        history -> {
+          history.runSteps(150);
+          Collections.shuffle(history.replicas, history.random);
+          List<Edit> held = listEdits(history.replicas.getFirst().log);
+          List<Edit> source = listEdits(history.replicas.get(1).log);
+          List<EncodedComposition> compositions = new ArrayList<>();
+          for (int end = 0; end < source.size(); ) {
+            int start = Math.max(0, end - history.random.nextInt(3));
+            end = Math.min(source.size(), end + history.random.nextInt(1, 60));
+            compositions.add(composeInParts(source.subList(start, end), history.random));
+          }
+          for (int hop = 0; hop < 3; hop++) {
+            Document relay = integrateEdits(held);
+            List<EncodedComposition> trimmed = mergeTrimming(relay, compositions, history.random);
+            trimmedCount[0] += (int) trimmed.stream().filter(not(compositions::contains)).count();
+            assertEqualsDelivery(relay, Stream.concat(held.stream(), source.stream()).toList());
+
+            compositions = history.random.nextBoolean() ? trimmed : composeAdjacent(trimmed);
+            List<Replica.Message> log = history.replicas.get(1 + history.random.nextInt(2)).log;
+            held.addAll(listEdits(log.subList(0, history.random.nextInt(log.size() + 1))));
+          }
+        });
+    assertThat(trimmedCount[0]).isGreaterThan(80);
+  }
+
+  /** Both authors replace one label, so the trimmed composition does not remove that. */
+  @Test
+  void trimmedCompositionIsRefusedWithoutAnEditThatItsRelayHeld() {
+    RandomHistory history = new RandomHistory(1, false);
+    Replica author = history.replicas.get(0);
+    Replica relay = history.replicas.get(1);
+    Document receiver = history.replicas.get(2).document;
+    Id node = author.document.getChildren(author.document.getRootId()).getFirst();
+    author.commitEdit(List.of(new Operation.Relabel(node, "Pump")), 0);
+    history.synchronizeAll();
+    Edit concurrent = relay.commitEdit(List.of(new Operation.Relabel(node, "Valve")), 0).edit();
+    author.commitEdit(List.of(new Operation.Relabel(node, "Filter")), 0);
+    List<EncodedComposition> trimmed =
+        mergeTrimming(
+            relay.document, List.of(Composer.composeEdits(listEdits(author.log))), history.random);
+    EncodedComposition recomposed = composeAdjacent(trimmed).getFirst();
+
+    assertThatThrownBy(() -> receiver.merge(recomposed))
+        .isInstanceOf(MalformedDataException.class)
+        .hasMessageContaining("which this peer lacks");
+
+    receiver.integrate(List.of(concurrent));
+    receiver.merge(recomposed);
+    assertThat(Dumps.describeDocument(receiver)).isEqualTo(Dumps.describeDocument(relay.document));
   }
 
   /** Each composition is logged and forwarded alone, so it must be valid without later ones. */
@@ -371,6 +434,56 @@ class CompositionPropertiesTest {
     document.startBulkMerge(compositions).mergeAndCommit();
   }
 
+  /**
+   * Merges {@code compositions} in random bundles, and returns what {@code document} would serve.
+   */
+  private static List<EncodedComposition> mergeTrimming(
+      Document document, List<EncodedComposition> compositions, Random random) {
+    List<List<EncodedComposition>> bundles = new ArrayList<>();
+    for (int start = 0, end; start < compositions.size(); start = end) {
+      end = Math.min(compositions.size(), start + random.nextInt(1, 4));
+      bundles.add(compositions.subList(start, end));
+    }
+    BulkMerge merge = document.startBulkMerge(compositions);
+    merge.enableTrimming(bundles.stream().map(List::size).toList());
+    merge.mergeAndCommit();
+    List<EncodedComposition> served = new ArrayList<>();
+    for (int index = 0; index < bundles.size(); index++) {
+      EncodedComposition trimmed = merge.findTrimmed(index);
+      served.addAll(trimmed == null ? bundles.get(index) : List.of(trimmed));
+    }
+    return served;
+  }
+
+  /** Composes each run of {@code compositions} whose ranges follow each other. */
+  private static List<EncodedComposition> composeAdjacent(List<EncodedComposition> compositions) {
+    List<Composer> composers = new ArrayList<>();
+    Map<Long, Integer> endBySite = new HashMap<>();
+    for (EncodedComposition composition : compositions) {
+      List<EncodedComposition.Site> ranges =
+          composition.getSites().stream().filter(site -> site.to() > site.from()).toList();
+      if (composers.isEmpty()
+          || ranges.stream()
+              .anyMatch(site -> endBySite.getOrDefault(site.id(), site.from()) != site.from())) {
+        composers.add(new Composer());
+        endBySite.clear();
+      }
+      composers.getLast().addComposition(composition);
+      ranges.forEach(site -> endBySite.put(site.id(), site.to()));
+    }
+    return composers.stream().map(Composer::encode).toList();
+  }
+
+  private static Document integrateEdits(List<Edit> edits) {
+    Document document = Document.open(MemoryNodeStore.EMPTY, 0, new Random(0));
+    for (Edit edit : edits) {
+      if (!document.getVersion().contains(edit.getId())) {
+        document.integrate(List.of(edit));
+      }
+    }
+    return document;
+  }
+
   private static NodeContent createSection(int childCount, NodeContent child) {
     return new NodeContent(
         "section", "Pump", "", Map.of(), List.of(), Collections.nCopies(childCount, child));
@@ -398,8 +511,7 @@ class CompositionPropertiesTest {
   }
 
   private static void assertEqualsDelivery(Document actual, List<Edit> edits) {
-    Document expected = Document.open(MemoryNodeStore.EMPTY, 0, new Random(0));
-    edits.forEach(edit -> expected.integrate(List.of(edit)));
+    Document expected = integrateEdits(edits);
     assertThat(Dumps.describeDocument(actual)).isEqualTo(Dumps.describeDocument(expected));
   }
 

@@ -20,6 +20,9 @@ public final class MergeQueue {
   /** One is being merged, and the next is ready. */
   private static final int MAX_SMALL_COUNT = 2;
 
+  /** A forwarded composition may have this many times the ids that a peer lacks of it. */
+  private static final int MAX_FORWARDED_OVERHEAD = 4;
+
   /** One difference. */
   static final class Entry {
     /** Grows by 1 with each entry. */
@@ -49,7 +52,9 @@ public final class MergeQueue {
 
     long startMillis;
 
-    private long idCount;
+    /** The ids that it added to the version and the queue when it was queued. */
+    long idCount;
+
     private boolean isSmall;
 
     private Entry(
@@ -112,6 +117,14 @@ public final class MergeQueue {
     return composition.editCount() > 0
         && (double) composition.editCount() * (double) idCount
             < (double) MIN_LARGE_EDIT_COUNT * (double) EditRanges.countIds(composition.range());
+  }
+
+  /**
+   * Returns whether to forward {@code composition} to a peer that lacks {@code idCount} of its ids.
+   * A few edits are better downloaded from a peer that has merged and trimmed it.
+   */
+  static boolean isWorthForwarding(Difference.Composition composition, long idCount) {
+    return idCount * MAX_FORWARDED_OVERHEAD > EditRanges.countIds(composition.range());
   }
 
   Entry addEntry(Difference difference, Counters bounds, @Nullable Connection source) {

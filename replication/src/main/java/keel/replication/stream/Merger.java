@@ -43,9 +43,6 @@ public final class Merger {
   /** Forwarded compositions use no credit, so they are dropped behind this many queued edits. */
   private static final int MAX_FORWARDED_EDIT_COUNT = 1 << 21;
 
-  /** A forwarded composition may have this many times the ids that this peer lacks of it. */
-  private static final int MAX_FORWARDED_OVERHEAD = 4;
-
   /** A merge that cannot be stored is retried after this many times its duration, up to 2 s. */
   private static final int RETRY_DELAY_FACTOR = 4;
 
@@ -256,8 +253,7 @@ public final class Merger {
     }
     EditRange range = forwarded.composition().range();
     long lackingIdCount = EditRanges.countIds(EditRanges.subtract(range.to(), held));
-    // For a few missing edits, every further peer would merge the whole composition too.
-    if (lackingIdCount * MAX_FORWARDED_OVERHEAD > EditRanges.countIds(range)
+    if (MergeQueue.isWorthForwarding(forwarded.composition(), lackingIdCount)
         && !(queue.isSaturated() && MergeQueue.isSmall(forwarded.composition(), lackingIdCount))) {
       context.trace("is forwarded a composition by", source);
       var _ = queue.addEntry(forwarded.composition(), forwarded.bounds(), null);
@@ -323,9 +319,11 @@ public final class Merger {
       return CompletableFuture.completedFuture(null);
     }
     context.trace("merges a composition of edits:", entry.difference.editCount());
+    context.trace("lacked its ids:", entry.idCount);
     try {
       return switch (entry.difference) {
-        case Difference.Composition composition -> context.replica.mergeComposition(composition);
+        case Difference.Composition composition ->
+            context.replica.mergeComposition(composition, context.version);
         case Difference.Edits(List<Edit> edits) -> context.replica.mergeLargeEdit(edits.getFirst());
       };
     } catch (RuntimeException e) {

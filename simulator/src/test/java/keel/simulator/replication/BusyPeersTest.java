@@ -127,6 +127,59 @@ class BusyPeersTest {
     cluster.awaitConvergence();
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 9", "600, 1"})
+  void subflowsAreDialedOnlyBetweenPeersThatDoNotStall(int stallMillis, int linkCount) {
+    SimulatedSites sites = new SimulatedSites(1, 1, 1, new AccessLink(8, 160));
+    SimulatedPeer receiver = sites.cluster.peers.getLast();
+    Runnable stall =
+        () -> {
+          sites.cluster.peers.forEach(peer -> peer.consumeCpuTime(1000L * stallMillis));
+          sites.runLoad(sites.cluster.peers, 10, 1000, () -> false);
+        };
+    stall.run();
+    stall.run();
+
+    sites.cluster.peers.getFirst().makeEdit(5_000_000, 5_000_000);
+    for (int second = 0; second < 3; second++) {
+      stall.run();
+    }
+
+    assertThat(receiver.listOpenLinks()).hasSize(linkCount);
+    sites.cluster.awaitConvergence();
+  }
+
+  /** The tree withholds an edit from the desk, which its other neighbours offer. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void peerThatMergesABacklogAsksNoNeighborOutsideTheTree(long seed) {
+    SimulatedCluster cluster = new SimulatedCluster(seed, 4);
+    SimulatedPeer desk = cluster.peers.get(2);
+    SimulatedPeer laptop = cluster.peers.get(3);
+    desk.replica.mergeMicros = 200_000;
+    laptop.replicator.setOnline(false);
+    for (int count = 0; count < 200; count++) {
+      laptop.makeEdit(30, 200);
+    }
+    laptop.replicator.setOnline(true);
+    cluster.network.runUntil(() -> desk.replica.startedCompositionCount > 0, 10_000);
+    cluster.network.runFor(20_000); // The tree settles.
+    cluster.peers.forEach(
+        peer -> peer.sendsOnlyHeartbeats = peer.isParentOf(desk) || desk.isParentOf(peer));
+    desk.stateRequestCount = 0;
+    List<Id> edits =
+        cluster.peers.stream()
+            .filter(peer -> !peer.sendsOnlyHeartbeats)
+            .map(peer -> peer.makeEdit(30).getId())
+            .toList();
+
+    cluster.network.runFor(10_000);
+
+    assertThat(desk.stateRequestCount).isZero();
+    cluster.network.runUntil(() -> edits.stream().allMatch(desk.replica.version::contains), 20_000);
+    assertThat(desk.stateRequestCount).isPositive();
+  }
+
   @Test
   void requestForHistoryNamesABoundedNumberOfGaps() {
     SimulatedCluster cluster = new SimulatedCluster(1, 2);
@@ -135,7 +188,9 @@ class BusyPeersTest {
     laptop.replicator.setOnline(false);
     for (int count = 0; count < 300; count++) {
       EditRange range = EditRanges.computeRange(new Difference.Edits(List.of(desk.makeEdit(30))));
-      var _ = laptop.replica.mergeComposition(new Difference.Composition(range, 1, new byte[1]));
+      var _ =
+          laptop.replica.mergeComposition(
+              new Difference.Composition(range, 1, new byte[1]), range.from());
     }
     cluster.network.runFor(5000);
     assertThat(laptop.replica.listHistoryGaps()).hasSize(300);

@@ -246,7 +246,7 @@ final class FakeReplica implements Replica {
   }
 
   @Override
-  public CompletableFuture<Void> mergeComposition(Composition composition) {
+  public CompletableFuture<Void> mergeComposition(Composition composition, Version published) {
     startedCompositionCount++;
     return enqueueMerge(
         10_000 + (long) mergeMicros * composition.editCount(),

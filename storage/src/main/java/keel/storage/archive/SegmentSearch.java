@@ -20,6 +20,7 @@ import keel.core.history.EditReader;
 import keel.storage.CompositionPolicy;
 import keel.storage.StoredEdits;
 import keel.storage.checkpoint.Checkpoint;
+import keel.storage.composition.CompositionBundle;
 import keel.storage.composition.KeptComposition;
 import keel.storage.disk.Disk;
 import keel.storage.file.Failures;
@@ -161,7 +162,9 @@ final class SegmentSearch implements StoredEdits {
     for (KeptComposition kept : compositions) {
       Difference.Composition received = kept.readForGap(disk, gap);
       if (received != null) {
-        return SiteRanges.of(received.range()).isCoveredBy(end);
+        return SiteRanges.of(received.range()).isCoveredBy(end)
+            && CompositionBundle.decode(received.bytes()).members().stream()
+                .allMatch(member -> SiteRanges.subtract(member.getDependencies(), end).isEmpty());
       }
     }
     return false;

@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Function;
 import keel.core.Edit;
+import keel.core.Version;
 import keel.core.codec.Composer;
 import keel.core.codec.EncodedComposition;
 import keel.core.document.BulkMerge;
@@ -13,19 +14,23 @@ import keel.storage.StorageEnvironment;
 import keel.storage.archive.EditHistory;
 import keel.storage.composition.BlockPipeline;
 import keel.storage.composition.CompositionBundle;
+import keel.storage.composition.CompositionCodec;
 import keel.storage.log.WriteAheadLog;
+import keel.storage.segment.SiteRanges;
 import keel.storage.task.Tasks;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Merges received compositions. A worker validates each and merges it into a fork of the document;
- * a {@link CompositionCommit} then shows the result and logs the bytes that came, or does neither.
- * Compositions that wait in a row are merged together. Used on the owner thread.
+ * a {@link CompositionCommit} then shows the result and logs the bytes that came or their trimmed
+ * form, or does neither. Compositions that wait in a row are merged together. Used on the owner
+ * thread.
  */
 final class CompositionAppender {
   /** A composition that waits for its merge. */
   private static final class Request {
     final byte[] bytes;
+    final Version published;
     final CompletableFuture<CompositionBundle> composition;
 
     /** The request that directly follows, with no large edit between. */
@@ -36,7 +41,8 @@ final class CompositionAppender {
     /** Whether a batch with this request has failed, perhaps because of another. */
     boolean hasFailedInBatch;
 
-    Request(byte[] bytes, CompletableFuture<CompositionBundle> composition) {
+    Request(byte[] bytes, Version published, CompletableFuture<CompositionBundle> composition) {
+      this.published = published;
       this.bytes = bytes;
       this.composition = composition;
     }
@@ -80,9 +86,12 @@ final class CompositionAppender {
   }
 
   /** Implements {@link keel.storage.Replica#mergeComposition}. */
-  CompletableFuture<Void> mergeComposition(byte[] bytes) {
+  CompletableFuture<Void> mergeComposition(byte[] bytes, Version published) {
     Request request =
-        new Request(bytes, Tasks.callOnWorker(environment, () -> CompositionBundle.decode(bytes)));
+        new Request(
+            bytes,
+            published,
+            Tasks.callOnWorker(environment, () -> CompositionBundle.decode(bytes)));
     if (lastRequest != null) {
       lastRequest.next = request;
     }
@@ -121,6 +130,7 @@ final class CompositionAppender {
                         composition ->
                             mergeOnFork(
                                 List.of(composition),
+                                List.of(),
                                 merge -> {
                                   edits.commitRemoteEdit(edit, merge);
                                   return CompletableFuture.completedFuture(null);
@@ -192,14 +202,39 @@ final class CompositionAppender {
             .toList();
     return mergeOnFork(
             CompositionCommit.listMembers(received),
-            merge -> CompositionCommit.commitBatch(target, received, merge))
+            received.stream().map(each -> each.composition().members().size()).toList(),
+            merge ->
+                CompositionCommit.commitBatch(
+                    target, substituteTrimmed(received, merge, batch.getFirst().published), merge))
         .thenRun(() -> batch.forEach(request -> request.isMerged = true));
   }
 
+  /** Returns {@code batch} with each bundle that {@code merge} has trimmed in its smaller form. */
+  private static List<CompositionCommit.Received> substituteTrimmed(
+      List<CompositionCommit.Received> batch, BulkMerge merge, Version published) {
+    if (!SiteRanges.subtract(merge.getStartVersion(), published).isEmpty()) {
+      return batch;
+    }
+    List<CompositionCommit.Received> result = new ArrayList<>(batch);
+    for (int index = 0; index < batch.size(); index++) {
+      EncodedComposition trimmed = merge.findTrimmed(index);
+      if (trimmed != null) {
+        byte[] bytes = CompositionCodec.compress(trimmed).bytes();
+        result.set(
+            index, new CompositionCommit.Received(new CompositionBundle(List.of(trimmed)), bytes));
+      }
+    }
+    return result;
+  }
+
+  /** See {@link BulkMerge#enableTrimming} for {@code bundleSizes}. */
   private CompletableFuture<Void> mergeOnFork(
-      List<EncodedComposition> compositions, Function<BulkMerge, CompletableFuture<Void>> commit) {
+      List<EncodedComposition> compositions,
+      List<Integer> bundleSizes,
+      Function<BulkMerge, CompletableFuture<Void>> commit) {
     edits.checkAcceptsRemoteEdits();
     BulkMerge merge = replica.getDocument().startBulkMerge(compositions);
+    merge.enableTrimming(bundleSizes);
     return runWorkers(merge, MAX_ROUND_COUNT)
         .thenCompose(_ -> commit.apply(merge))
         .whenComplete((_, _) -> merge.abort());

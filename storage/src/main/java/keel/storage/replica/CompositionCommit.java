@@ -34,7 +34,7 @@ final class CompositionCommit {
       EditHistory history,
       EditAppender edits) {}
 
-  /** A composition and the bytes that came. */
+  /** A composition, as it came or trimmed, and its bytes. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   record Received(CompositionBundle composition, byte[] bytes) {}
 

@@ -254,8 +254,8 @@ public final class DurableReplica implements Replica {
   }
 
   @Override
-  public CompletableFuture<Void> mergeComposition(byte[] bytes) {
-    return compositions.mergeComposition(bytes);
+  public CompletableFuture<Void> mergeComposition(byte[] bytes, Version published) {
+    return compositions.mergeComposition(bytes, published);
   }
 
   @Override
