@@ -13,18 +13,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import keel.core.ByteWriter;
+import keel.core.Edit;
 import keel.core.Id;
 import keel.core.NodeRecord;
 import keel.core.NodeStore;
 import keel.core.Operation;
+import keel.core.codec.Composer;
 import keel.simulateddisk.MemoryDisk;
 import keel.storage.checkpoint.CheckpointSchedule;
+import keel.storage.composition.CompositionCodec;
 import keel.storage.directory.DataDirectory;
 import keel.storage.file.FileNames;
 import keel.storage.table.RecordTable;
@@ -79,6 +83,34 @@ class CheckpointTest {
       assertThat(countFiles(".live")).isLessThanOrEqualTo(5);
     }
     assertVerifies(disk);
+  }
+
+  /** Each part of history takes a checkpoint, which repeats the records that keep changing. */
+  @Test
+  void checkpointsForHistoryDoNotAccumulateVersionsOfLargeRecords() {
+    Replica author = Fixtures.createAndOpen(runtime, new MemoryDisk());
+    byte[] noise = new byte[45_000];
+    List<Id> paragraphs = new ArrayList<>();
+    while (paragraphs.size() < 70) {
+      runtime.random.nextBytes(noise);
+      String text = Base64.getEncoder().encodeToString(noise);
+      runtime.await(Fixtures.submitInsert(author, text, null));
+      paragraphs.add(author.getDocument().getChildren(getChapter(author, 0)).getLast());
+    }
+    Replica replica = join(runtime, author, disk);
+    for (int round = 0; round < 8; round++) {
+      for (Id paragraph : paragraphs) {
+        save(runtime, author, new Operation.Relabel(paragraph, "round " + round));
+      }
+      List<Edit> edits = Fixtures.readMissing(runtime, author, replica.getSendableVersion());
+      runtime.await(
+          replica.mergeComposition(
+              CompositionCodec.compress(Composer.composeEdits(edits)).bytes()));
+      runtime.await(replica.appendHistory(edits));
+
+      assertThat(countFiles(".live")).isLessThanOrEqualTo(4);
+    }
+    assertThat(dump(replica.getDocument())).isEqualTo(dump(author.getDocument()));
   }
 
   @Test

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import keel.core.NodeRecord;
@@ -24,7 +25,7 @@ import keel.storage.table.TableWriter;
  */
 public final class CheckpointWriter implements AutoCloseable {
   /** Another peer waits for no larger merge. One of the memory area takes seconds. */
-  public static final long MAX_SHORT_MERGE_BYTES = 4 << 20;
+  private static final long MAX_SHORT_MERGE_BYTES = 4 << 20;
 
   /** A table is merged with the newer ones unless it is this many times as large as they are. */
   private static final int TIER_RATIO = 4;
@@ -65,6 +66,20 @@ public final class CheckpointWriter implements AutoCloseable {
   /** Returns whether a merge has exceeded {@link #MAX_SHORT_MERGE_BYTES}. Thread-safe. */
   public boolean hasStartedLongMerge() {
     return hasStartedLongMerge;
+  }
+
+  /**
+   * Returns the {@code maxMergeBytes} for a checkpoint of {@code store} that another peer waits
+   * for. Such checkpoints can follow each other for minutes, and each repeats the contended
+   * records. So there is no limit once the other live tables outweigh the largest.
+   */
+  public static long selectShortMergeBytes(TableStore store) {
+    LongSummaryStatistics sizes =
+        store.liveTables().stream().mapToLong(RecordTable::getSize).summaryStatistics();
+    long largestBytes = Math.max(0, sizes.getMax());
+    return sizes.getSum() - largestBytes > Math.max(largestBytes, MAX_SHORT_MERGE_BYTES)
+        ? Long.MAX_VALUE
+        : MAX_SHORT_MERGE_BYTES;
   }
 
   /** Deletes each table in {@code tables} that {@code current} does not reference. */

@@ -9,7 +9,6 @@ import keel.storage.CheckpointSource;
 import keel.storage.Manifest;
 import keel.storage.StorageEnvironment;
 import keel.storage.StorageException;
-import keel.storage.checkpoint.CheckpointWriter;
 import keel.storage.file.Failures;
 import keel.storage.table.RecordTable;
 import keel.storage.table.TableStore;
@@ -76,7 +75,7 @@ final class CheckpointServer {
   private CompletableFuture<Void> writeCheckpoint() {
     // On a full disk, the joiner gets the previous checkpoint and then catches up.
     return checkpointer
-        .checkpointIfChanged(CheckpointWriter.MAX_SHORT_MERGE_BYTES)
+        .writeShortCheckpoint()
         .exceptionallyCompose(
             failure ->
                 Failures.translate(failure).getCode() == StorageException.Code.DISK_FULL

@@ -203,8 +203,13 @@ final class Checkpointer {
     return checkpointIfChanged(Long.MAX_VALUE).thenCompose(_ -> archiveLogs());
   }
 
+  /** Part of a job that another peer waits for. */
+  CompletableFuture<Void> writeShortCheckpoint() {
+    return checkpointIfChanged(CheckpointWriter.selectShortMergeBytes(checkpoint.store()));
+  }
+
   /** Part of a job. */
-  CompletableFuture<Void> checkpointIfChanged(long maxMergeBytes) {
+  private CompletableFuture<Void> checkpointIfChanged(long maxMergeBytes) {
     return logBytes == 0
         ? CompletableFuture.completedFuture(null)
         : checkpoint(checkpoint.store(), maxMergeBytes);
@@ -213,9 +218,7 @@ final class Checkpointer {
   /** The body of a job. The archive holds only edits of the checkpoint, so that may come first. */
   CompletableFuture<Void> fillGap(List<Edit> edits) {
     CompletableFuture<Void> covered =
-        isCheckpointed(edits)
-            ? CompletableFuture.completedFuture(null)
-            : checkpointIfChanged(CheckpointWriter.MAX_SHORT_MERGE_BYTES);
+        isCheckpointed(edits) ? CompletableFuture.completedFuture(null) : writeShortCheckpoint();
     return covered.thenCompose(
         _ -> {
           if (!isCheckpointed(edits)) {
@@ -238,9 +241,7 @@ final class Checkpointer {
     boolean hasRecentGap =
         history.listGaps().stream().anyMatch(gap -> gap.sequence() >= checkpoint.firstLog());
     CompletableFuture<Void> covered =
-        hasRecentGap
-            ? checkpointIfChanged(CheckpointWriter.MAX_SHORT_MERGE_BYTES)
-            : CompletableFuture.completedFuture(null);
+        hasRecentGap ? writeShortCheckpoint() : CompletableFuture.completedFuture(null);
     return covered.thenCompose(_ -> commitSplit(part));
   }
 
