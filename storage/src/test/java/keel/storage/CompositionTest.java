@@ -9,9 +9,11 @@ import static keel.storage.Fixtures.saveInserts;
 import static keel.storage.Fixtures.sendChunks;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.InstanceOfAssertFactories.type;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -352,6 +354,34 @@ class CompositionTest {
         .hasSizeGreaterThanOrEqualTo(3)
         .hasOnlyElementsOfType(Difference.Composition.class);
     assertSameState(receiver, origin);
+  }
+
+  /** A received composition of over 192 KB is a step of its own, and so ends the one before. */
+  @Test
+  void noEditsAreSentBetweenLargeCompositions() {
+    runtime.compositionPolicy = new CompositionPolicy(4, 0, 4 << 20, 50);
+    Replica source = Fixtures.createAndOpen(runtime, new MemoryDisk());
+    Replica receiver = joinWithHistory(source, laptopDisk);
+    for (Replica laptop :
+        Stream.generate(() -> joinWithHistory(source, new MemoryDisk())).limit(12).toList()) {
+      byte[] noise = new byte[6000];
+      for (int count = 0; count < 40; count++) {
+        runtime.random.nextBytes(noise);
+        runtime.await(
+            Fixtures.submitInsert(laptop, Base64.getEncoder().encodeToString(noise), null));
+      }
+      assertThat(catchUp(laptop, source))
+          .singleElement(type(Difference.Composition.class))
+          .matches(composition -> composition.bytes().length > 192 << 10);
+      saveInserts(runtime, source, 1);
+    }
+
+    List<Difference> steps = catchUp(source, receiver);
+
+    assertThat(steps.subList(0, steps.size() - 1))
+        .hasSize(23)
+        .hasOnlyElementsOfType(Difference.Composition.class);
+    assertSameState(receiver, source);
   }
 
   @Test
