@@ -111,15 +111,17 @@ final class ServeCommand implements Callable<Integer> {
             List.copyOf(join.peerAddresses),
             !isDiscoveryDisabled,
             tokenFile == null ? null : readToken(tokenFile));
+    boolean isOnline = true;
     for (int repairCount = 0; ; repairCount++) {
       try {
-        runPeer(repairCount == 0 ? startPeer(options) : restartPeer(options));
+        runPeer(repairCount == 0 ? startPeer(options, true) : restartPeer(options, isOnline));
         return ExitCode.OK;
       } catch (RepairNeededException e) {
         if (repairCount == MAX_REPAIR_COUNT) {
           throw new IOException(
               e.getMessage() + "; damage keeps recurring, so replace the disk", e);
         }
+        isOnline = e.isOnline();
         System.err.println("keel: " + e.getMessage() + "; restarting to repair it");
       }
     }
@@ -138,10 +140,11 @@ final class ServeCommand implements Callable<Integer> {
    * A command such as {@code keel import} may have locked the directory since the peer released it.
    * Waits for that, but not for another peer.
    */
-  private static Peer restartPeer(PeerOptions options) throws IOException, InterruptedException {
+  private static Peer restartPeer(PeerOptions options, boolean isOnline)
+      throws IOException, InterruptedException {
     while (true) {
       try {
-        return startPeer(options);
+        return startPeer(options, isOnline);
       } catch (IOException e) {
         boolean isLocked =
             e.getCause() instanceof StorageException cause
@@ -156,10 +159,11 @@ final class ServeCommand implements Callable<Integer> {
   }
 
   /** Without a manual or an invitation, asks for the invitation on a page. */
-  private static Peer startPeer(PeerOptions options) throws IOException, InterruptedException {
+  private static Peer startPeer(PeerOptions options, boolean isOnline)
+      throws IOException, InterruptedException {
     try {
       DeviceRenewal.renewIdIfKeyIsMissing(options.dataDirectory());
-      return Peer.start(options);
+      return Peer.start(options, isOnline);
     } catch (NoManualException e) {
       try (JoinPage page = new JoinPage(options)) {
         System.err.println("keel: " + e.getMessage());

@@ -68,7 +68,11 @@ public final class Peer implements AutoCloseable {
   private volatile @Nullable Throwable failure;
   private volatile boolean isClosing;
 
-  private Peer(PeerOptions options, DataDirectory directory) {
+  /** The offline switch at the start and, once the peer has stopped, at its end. */
+  private volatile boolean isOnline;
+
+  private Peer(PeerOptions options, DataDirectory directory, boolean isOnline) {
+    this.isOnline = isOnline;
     this.options = options;
     this.directory = directory;
   }
@@ -80,13 +84,24 @@ public final class Peer implements AutoCloseable {
    * @throws IOException with a message for the user; nothing is left running
    */
   public static Peer start(PeerOptions options) throws IOException, InterruptedException {
-    return start(options, new DataDirectory(options.dataDirectory()));
+    return start(options, true);
+  }
+
+  /** With {@code isOnline} false the peer works offline, unless it must join. */
+  public static Peer start(PeerOptions options, boolean isOnline)
+      throws IOException, InterruptedException {
+    return start(options, new DataDirectory(options.dataDirectory()), isOnline);
   }
 
   /** As {@link #start(PeerOptions)}, with the manual's files in {@code directory}. */
   static Peer start(PeerOptions options, DataDirectory directory)
       throws IOException, InterruptedException {
-    Peer peer = new Peer(options, directory);
+    return start(options, directory, true);
+  }
+
+  private static Peer start(PeerOptions options, DataDirectory directory, boolean isOnline)
+      throws IOException, InterruptedException {
+    Peer peer = new Peer(options, directory, isOnline);
     try {
       peer.startParts();
       return peer;
@@ -94,7 +109,7 @@ public final class Peer implements AutoCloseable {
       if (peer.replica != null
           && e instanceof StorageException damage
           && damage.getCode() == StorageException.Code.CORRUPT) {
-        throw new RepairNeededException(damage);
+        throw new RepairNeededException(damage, peer.isOnline);
       }
       throw new IOException(e.getMessage(), e);
     } finally {
@@ -125,7 +140,7 @@ public final class Peer implements AutoCloseable {
     Throwable cause = failure;
     if (cause instanceof StorageException damage
         && damage.getCode() == StorageException.Code.CORRUPT) {
-      throw new RepairNeededException(damage);
+      throw new RepairNeededException(damage, isOnline);
     }
     if (cause != null) {
       throw new IOException(cause.getMessage(), cause);
@@ -172,6 +187,9 @@ public final class Peer implements AutoCloseable {
       seeds.addAll(Synchronizer.listStoredAddresses(directory));
     }
     PeerNetwork links = manual == null ? prepareJoin(invitation) : prepareLinks(manual, invitation);
+    if (!isOnline && !isJoin) {
+      threads.execute(() -> links.setOnline(false));
+    }
     network = links;
     deleteEndpointFile();
     LastRun lastRun = LastRun.read(directory);
@@ -382,6 +400,7 @@ public final class Peer implements AutoCloseable {
   private CompletableFuture<Void> stopParts() {
     PeerNetwork links = network;
     if (links != null) {
+      isOnline = links.getStatus().isOnline();
       links.close();
     }
     PastStates states = pastStates;

@@ -269,6 +269,36 @@ class ExchangeFileTest {
   }
 
   @Test
+  void fileFillsAReportedGapAndBringsTheHistoryOfAnotherAuthorsBacklog() throws Exception {
+    String node = insertParagraph(hull, "M12 at 85 Nm");
+    importParts(office, writeParts(hull, office, "")).getJson();
+    importParts(hull, writeParts(office, hull, "")).getJson();
+    office.close();
+    laptop.close();
+    hull.close();
+    Path data = directory.resolve("hull");
+    StoppedArchive.archiveLog(data);
+    for (Path file : StoppedArchive.listArchiveFiles(data)) {
+      StoppedArchive.destroyArchiveFile(file);
+    }
+    Files.createFile(data.resolve("repair-requested"));
+    hull = PeerFixture.startPeer(data, null);
+    hull.setOnline(false);
+    office = PeerFixture.startPeer(directory.resolve("office"), null);
+    assertThat(hull.getStatus().get("hasHistory").asBoolean()).isFalse();
+    for (int index = 0; index < 4200; index++) { // Enough for a composition.
+      office.applyEdit("{'op':'relabel','node':'%s','label':'%s'}", node, index);
+    }
+
+    importParts(office, writeParts(hull, office, "")).getJson();
+    importParts(hull, writeParts(office, hull, "")).getJson();
+
+    assertThat(hull.getStatus().get("hasHistory").asBoolean()).isTrue();
+    assertThat(hull.sendGet("/nodes/" + node + "/history").getJson())
+        .isEqualTo(office.sendGet("/nodes/" + node + "/history").getJson());
+  }
+
+  @Test
   void deviceWithoutAReceiptGetsEverything() throws Exception {
     String picture = insertPicture(office, 1, 1000);
     laptop.close();

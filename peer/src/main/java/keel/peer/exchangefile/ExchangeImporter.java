@@ -95,6 +95,8 @@ public final class ExchangeImporter {
       switch (type) {
         case INTRODUCTION -> throw new MalformedDataException("it has a second introduction");
         case DIFFERENCE -> mergeDifference(DifferenceParts.decodePart(part), order);
+        case REPORTED_GAP ->
+            order.beginReportedGap(EditRanges.readRange(new ByteReader(part.description())));
         case HISTORY -> storeHistory(DifferenceParts.decodeHistory(part), order);
         case BLOB -> {
           Blob blob =

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import keel.core.Blob;
 import keel.core.ByteWriter;
 import keel.core.Difference;
@@ -89,17 +90,20 @@ public final class ExchangeWriter {
       peer.awaitTask(peer.replica()::flush);
       EditRange range = EditRanges.subtract(own.version(), known.version());
       Envelope.Writer envelope = startEnvelope(output, own, range);
-      List<EditRange> gaps = new ArrayList<>(known.gaps());
-      gaps.addAll(writeDifferences(envelope, range));
+      List<EditRange> composedRanges = writeDifferences(envelope, range);
       lacksHistory =
-          gaps.stream()
+          Stream.concat(known.gaps().stream(), composedRanges.stream())
               .map(SiteRanges::of)
               .anyMatch(
                   needed ->
                       own.gaps().stream()
                           .anyMatch(gap -> needed.countOverlap(SiteRanges.of(gap).encode()) > 0));
-      for (EditRange gap : gaps) {
+      for (EditRange gap : known.gaps()) {
+        writePart(envelope, RecordType.REPORTED_GAP, new Part(encodeRange(gap), new byte[0]));
         writeHistory(envelope, gap);
+      }
+      for (EditRange composedRange : composedRanges) {
+        writeHistory(envelope, composedRange);
       }
       // A receipt lists no pictures, so only those that the later edits name are known to be
       // needed. An edit without its history may name any.
@@ -185,12 +189,15 @@ public final class ExchangeWriter {
                     control.encodeCredentials()));
     Envelope.Writer envelope =
         new Envelope.Writer(output, access.key, access.policy, access.readerKeys);
-    ByteWriter encodedRange = new ByteWriter(256);
-    EditRanges.writeRange(encodedRange, range);
     envelope.writeRecord(
-        RecordType.INTRODUCTION.encodeRecord(
-            access.credentials, own.encode(), encodedRange.toByteArray()));
+        RecordType.INTRODUCTION.encodeRecord(access.credentials, own.encode(), encodeRange(range)));
     return envelope;
+  }
+
+  private static byte[] encodeRange(EditRange range) {
+    ByteWriter writer = new ByteWriter(256);
+    EditRanges.writeRange(writer, range);
+    return writer.toByteArray();
   }
 
   /** Returns the ranges of the compositions, whose history must follow. */

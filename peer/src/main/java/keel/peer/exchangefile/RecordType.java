@@ -13,7 +13,9 @@ enum RecordType {
   /** Likewise. */
   HISTORY,
   /** A media type and content. */
-  BLOB;
+  BLOB,
+  /** The range of a gap that the recipient has reported, which the next history records fill. */
+  REPORTED_GAP;
 
   byte[] encodeRecord(byte[]... fields) {
     ByteWriter writer = new ByteWriter(256);

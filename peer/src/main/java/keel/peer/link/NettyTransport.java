@@ -41,6 +41,7 @@ import keel.replication.Link;
 import keel.replication.LinkListener;
 import keel.replication.PeerAddress;
 import keel.replication.Transport;
+import keel.storage.StorageException;
 import keel.storage.disk.Disk;
 import keel.storage.file.Quarantine;
 import org.jspecify.annotations.Nullable;
@@ -346,7 +347,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
    */
   public synchronized DeviceKey loadDeviceKey() {
     if (isClosed) {
-      throw new IllegalStateException("the transport is closed");
+      throw new StorageException(StorageException.Code.CLOSED, "the peer is stopping");
     }
     try {
       if (deviceKey == null) {

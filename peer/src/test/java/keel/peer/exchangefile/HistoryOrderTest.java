@@ -49,6 +49,39 @@ class HistoryOrderTest {
     assertThat(skippedCount).isPositive();
   }
 
+  @Test
+  void reportedGapIsFilledExactlyIfItIncludesTheImportersGap() {
+    int fileStart = EDIT_COUNT - DIFFERENCE_SIZE;
+    int[] outcomeCounts = new int[2];
+    for (int seed = 0; seed < 2000; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      sites = random.longs(EDIT_COUNT, 1, 9).toArray();
+      int reportedStart = random.nextInt(4);
+      int reportedEnd = random.nextInt(8, fileStart);
+      int gapStart = random.nextInt(4);
+      int gapEnd = random.nextBoolean() ? reportedEnd : random.nextInt(8, fileStart);
+      boolean isIncluded = gapStart >= reportedStart && gapEnd <= reportedEnd;
+      EditRange composed = computeRange(fileStart, EDIT_COUNT);
+      HistoryOrder order = new HistoryOrder(computeVersion(fileStart));
+      order.addDifference(composed.to());
+
+      order.beginReportedGap(computeRange(reportedStart, reportedEnd));
+      for (int index = Math.max(gapStart, reportedStart);
+          index < Math.min(gapEnd, reportedEnd);
+          index++) {
+        List<EditRange> gaps = List.of(computeRange(gapStart, gapEnd), composed);
+        assertThat(order.admitRecord(computeRange(index, index + 1), gaps))
+            .as("seed %d, index %d", seed, index)
+            .isEqualTo(isIncluded);
+        gapStart += isIncluded ? 1 : 0;
+      }
+
+      assertThat(order.admitRecord(composed, List.of(composed))).as("seed %d", seed).isTrue();
+      outcomeCounts[isIncluded ? 1 : 0]++;
+    }
+    assertThat(outcomeCounts).doesNotContain(0);
+  }
+
   private EditRange computeRange(int start, int end) {
     return EditRanges.subtract(computeVersion(end), computeVersion(start));
   }

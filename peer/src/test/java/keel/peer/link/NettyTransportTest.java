@@ -28,6 +28,7 @@ import java.util.logging.SimpleFormatter;
 import java.util.logging.StreamHandler;
 import keel.replication.Link;
 import keel.replication.PeerAddress;
+import keel.storage.StorageException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -73,6 +74,18 @@ class NettyTransportTest {
     }
     client.run(outbound::close);
     assertThat(takeNext(server.closedLinks)).isSameAs(inbound);
+  }
+
+  @Test
+  void closedTransportRefusesTheDeviceKeyAsClosed() throws Exception {
+    TestPeer peer = startPeer("peer", POLICY);
+
+    peer.run(peer.transport::close);
+
+    assertThatThrownBy(peer.transport::loadDeviceKey)
+        .isInstanceOfSatisfying(
+            StorageException.class,
+            failure -> assertThat(failure.getCode()).isEqualTo(StorageException.Code.CLOSED));
   }
 
   @Test

@@ -45,6 +45,18 @@ class RepairOnProcessTest extends ProcessFixture {
   }
 
   @Test
+  void repairKeepsTheOfflineSwitch() throws Exception {
+    PeerProcess peer = workspace.startPeer(data);
+    peer.createClient().setOnline(false);
+    String expected = peer.createClient().getExport("all");
+    damageFiles(data, "*.live");
+
+    awaitRepair(peer, expected);
+
+    assertThat(peer.createClient().getStatus().get("online").asBoolean()).isFalse();
+  }
+
+  @Test
   void repairWaitsForACommandThatHasLockedTheDirectory() throws Exception {
     PeerProcess peer = workspace.startPeer(data);
     PeerClient client = peer.createClient();
