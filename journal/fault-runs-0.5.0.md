@@ -36,7 +36,7 @@ None converged, so no export was checked for lost edits. The last run's disks, o
 `7a489b31` then ran on larger disks, with kills instead of power losses, and with `--heal-limit-seconds 900`. Its faults were about 50 s late, so the heal came after the load had ended.
 **It had not converged 510 s after that heal,** when it was stopped. The versions fell from 1,000 to 180 within 310 s, and then rose to over 400 again.
 Two sampled directories had 642 and 767 MB. In the first, 434 MB were live tables and 110 MB kept compositions. Peers still fetched and merged compositions of about 1,000 edits each.
-The guess, which is not tested: [later pruning](contended-merge-costs.md) lets the contended records grow, and a peer merges many overlapping compositions for the few edits that it lacks.
+The first guess, that [later pruning](contended-merge-costs.md) lets the records grow, was wrong. [Every peer relayed whole compositions](trimmed-compositions.md) for a few missing edits, and the tables were never merged.
 
 ## 150 peers on shared Wi-Fi
 

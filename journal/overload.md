@@ -26,7 +26,7 @@ compose the same edits cut them differently. So each gap was a part of its own. 
 | --- | --- |
 | Trim a composition to what the receiver lacks, at the source | Impossible. An insertion that has cancelled with its removal is not named, and only the receiver's state has its id. |
 | Compose overlapping ranges into their union | Not built. With many sites the union has holes, and filling them widens the composition at every hop. |
-| The receiver encodes the transformed steps of a batch again | Not built. The result lacks a removal that a local edit has also made, so it would depend on edits that may not be durable or published. |
+| The receiver encodes the transformed steps of a batch again | Not built. The result lacks a removal that a local edit has also made, so it would depend on edits that may not be durable or published. It was [built later](trimmed-compositions.md), with those dependencies named. |
 | Never compose for a connected peer | Not built. The compositions of heals would still be cut up, and a peer far behind would pay for each edit. |
 | **Bundle them** | Each member stays the composition that it was, so no merge rule is involved. A bundle has one log, one gap and one kept file. A source omits the members that its receiver holds. |
 

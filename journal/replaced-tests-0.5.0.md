@@ -43,4 +43,5 @@ between concurrent typists. The table says which assertions are restored.
 | `PeopleTest.peersAgreeAfterRandomGrants…` | As strict | The seeds and assertions are the same. The signer is chosen from the grants that decide the roles, as `Issuer` does; every grant formerly did. |
 | `random-typists`: undo seed 367 | **Weaker for that seed** | Its words are still checked, after `[…]` is removed. It passes with or without [that marker](bugs/undone-join-leaves-unknown-text.md), so it neither guards against it nor fails once it is fixed. Any other seed still fails on the marker. |
 
-`CompositionTest.noEditsAreSentBetweenCompositions` is **weaker** since it has 24 laptops: its compositions are bundled, so it passes without the rule that it names. It needs a case with compositions of over 192 KB. An independent tester (a model) showed that by a mutation.
+`CompositionTest.noEditsAreSentBetweenCompositions` became **weaker** with 24 laptops: its compositions are bundled, so it passes without the rule that it names. An independent tester (a model) showed that by a mutation.
+`noEditsAreSentBetweenLargeCompositions` has compositions of over 192 KB, and fails under that mutation.

@@ -43,7 +43,11 @@ CPU time of the merge, in three alternating runs after a warm-up, on a shared ma
 | One that holds none of the edits, as in an ordinary heal | 152,313 | 152,313 | 63, 66, 74 | 65, 75, 68 |
 
 **A model that showed nothing.** 12 and 40 replicas edited the same 20 paragraphs, and downloaded two parts at a time from random others. They merged each id 1.5 and 1.7 times without trimming, and 1.5 and 1.9 times with it, in the same bytes.
-Its slow peers served their own edits unmixed. 64 real peers on 12 cores, at up to 900 edits a second, did not show the problem either: without trimming, they had merged everything about 30 s after the heal.
+Its slow peers served their own edits unmixed. 64 real peers on 12 cores, at up to 900 edits a second, did not show the problem either: with or without trimming, their downloads had ended about 30 s after the heal.
+Both runs failed P2, since exports timed out at a load average of up to 300. With trimming, 17% of the received bytes were in mostly held compositions, and 0.5% of the kept ones.
+
+**Checks.** `HealBenchmark 40 12 4000` gives the same times and bytes with and without the rule for forwarding, for four seeds with laptops apart. 300 seeds of the simulator trimmed only 33 bundles.
+So 1,000 more ran on a build that trims every bundle; they trimmed 3,557, and passed.
 
 ## What stands in the way
 
