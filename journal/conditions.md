@@ -88,6 +88,9 @@ That has the conditions that the witnesses saw, so the undo of the mark itself s
 ## Left
 
 - [A queued key](bugs/queued-key-takes-later-mark.md) counts as typed under the marks that its peer has when it is saved.
+- One author joins a paragraph, and then marks its section or redoes a mark of its host, while another splits it. The part has its own marks, under the section's, with no conflict (seeds 210386 and 224050).
+  The scope of a redo covers no later join, and a change of a section does not say which of its paragraphs were joined.
+- The undo of a move out of a concurrently marked section leaves its conflict open. Closing it hid a mark that the node had got meanwhile (seed 105538).
 - A deletion with its undo in a concurrently marked section is a needless conflict (`ConditionReviewTest`). The state does not say whether the marker saw the node before its deletion, or after it.
 
 ## A step that leaves a reused range

@@ -217,7 +217,8 @@ public record Arrival(Kind kind, Node node, LongList ids, List<ConditionRecord> 
 
   boolean isCoveredBy(ConditionRecord change) {
     if (kind == Kind.CHANGE) {
-      return change.coversRecord(records.getFirst());
+      return change.origin() != records.getFirst().origin()
+          && change.coversRecord(records.getFirst());
     }
     for (int index = 0; index < ids.size(); index++) {
       if (!change.coversId(ids.getLong(index))) {

@@ -26,12 +26,7 @@ public final class ConditionConflicts {
    * @param seenChangeIds the changes on its path that are not among its causes
    * @param wordIds a character of each arrival of words in it
    */
-  public record Summary(
-      int seenHash,
-      LongList seenChangeIds,
-      LongList wordIds,
-      boolean hasArrival,
-      boolean hasDeparture) {}
+  public record Summary(int seenHash, LongList seenChangeIds, LongList wordIds) {}
 
   private ConditionConflicts() {}
 
@@ -144,9 +139,7 @@ public final class ConditionConflicts {
     return new Summary(
         seenHashes.size() == 1 ? seenHashes.iterator().nextInt() : ConditionRecord.UNKNOWN_HASH,
         seenChangeIds,
-        wordIds,
-        !causes.isEmpty(),
-        hasDeparted);
+        wordIds);
   }
 
   private static boolean hasMissedChange(NodeSource nodes, List<Node> members) {

@@ -122,7 +122,7 @@ public final class ConditionPath {
         && getConditions(node).isEmpty();
   }
 
-  boolean hasConditionsOf(ConditionPath other) {
+  public boolean hasConditionsOf(ConditionPath other) {
     return conditions.containsAll(other.conditions);
   }
 

@@ -1,7 +1,11 @@
 package keel.core.conflict;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.LongStream;
 import keel.core.conflict.ConditionPath.Change;
 import keel.core.state.Entry;
 import keel.core.state.EntryKind;
@@ -9,7 +13,7 @@ import keel.core.state.KeyRange;
 import keel.core.state.Node;
 import keel.core.state.NodeSource;
 import keel.core.tree.Candidates;
-import org.jspecify.annotations.Nullable;
+import keel.core.tree.Joins;
 
 /**
  * Finds the marks that a concurrent move has taken a node from. Its mover may not have seen all the
@@ -19,50 +23,72 @@ public final class Departures {
   /** Each further move has reviewed the node. */
   private static final int MAX_PLACEMENT_COUNT = 4;
 
+  private record Move(long id, Entry.Placement source) {}
+
   private Departures() {}
 
-  /** Returns the changes around the former positions of {@code member}. */
-  public static List<Change> listFormerChanges(NodeSource nodes, Node member) {
-    List<Change> changes = new ArrayList<>(0);
-    for (Entry.Placement former : listFormerPlacements(nodes, findMovedNode(nodes, member))) {
-      ConditionPath path = findParentPath(nodes, former);
-      changes.addAll(path == null ? List.of() : path.changes);
+  /**
+   * Returns what a review of {@code member} covers: its moves, and the changes that it has left.
+   */
+  public static LongList listReviewedIds(NodeSource nodes, Node member) {
+    LongList ids = new LongArrayList(0);
+    for (Move move : listMoves(nodes, findMovedNode(nodes, member))) {
+      ids.add(move.id);
+      for (ConditionPath path : listSourcePaths(nodes, move.source)) {
+        path.changes.forEach(change -> ids.add(change.record().origin()));
+      }
     }
-    return changes;
+    return ids;
+  }
+
+  /** Returns the visible nodes that have left {@code parent}, and lack a mark around it. */
+  public static List<Node> listDepartedNodes(NodeSource nodes, Node parent) {
+    Node family = parent.childFamily == parent.id ? parent : nodes.getNode(parent.childFamily);
+    return family.<Entry.Crossing>getList(EntryKind.CROSSING).stream()
+        .filter(Departures::isDeparture)
+        .map(Entry.Crossing::node)
+        .distinct()
+        .map(nodes::findVisibleNode)
+        .filter(Objects::nonNull)
+        .filter(node -> !listMissedChanges(nodes, Joins.listMembers(nodes, node), node).isEmpty())
+        .toList();
+  }
+
+  private static boolean isDeparture(Entry.Crossing crossing) {
+    return crossing.isMove() || crossing.cause() == Entry.Crossing.Cause.DEPARTURE;
   }
 
   /** Returns the changes that {@code member}, one of {@code members}, lacks without a review. */
   static List<Change> listMissedChanges(NodeSource nodes, List<Node> members, Node member) {
     Node moved = findMovedNode(nodes, member);
     List<Change> missed = new ArrayList<>(0);
-    for (Entry.Placement former : listFormerPlacements(nodes, moved)) {
-      ConditionPath formerPath =
-          nodes.testConditions(true, () -> hasChange(findParentPath(nodes, former)))
-              ? findParentPath(nodes, former)
-              : null;
-      if (formerPath == null) {
+    for (Move move : listMoves(nodes, moved)) {
+      Entry.Placement former = move.source;
+      if (!nodes.testConditions(true, () -> !listSourcePaths(nodes, former).isEmpty())) {
         continue;
       }
       ConditionPath path = ConditionPath.read(nodes, members);
-      for (Change change : formerPath.changes) {
-        if (!path.hasConditionsOf(change.path())
-            && path.changes.stream().noneMatch(other -> isReview(other, change, path, moved))
-            && hasSeenPosition(nodes, change, formerPath, moved, former)) {
-          missed.add(change);
+      List<ConditionPath> sourcePaths = listSourcePaths(nodes, former);
+      long parentId = findOwnerId(nodes, nodes.getNode(former.family()), former);
+      for (ConditionPath sourcePath : sourcePaths) {
+        for (Change change : sourcePath.changes) {
+          if ((sourcePath.node.id == parentId || !change.record().coversId(parentId))
+              && !path.hasConditionsOf(change.path())
+              && path.changes.stream().noneMatch(other -> isReview(other, change, path, move))
+              && hasSeenPosition(nodes, change, sourcePath, moved, former)) {
+            missed.add(change);
+          }
         }
       }
     }
     return missed;
   }
 
-  private static boolean hasChange(@Nullable ConditionPath path) {
-    return path != null && !path.changes.isEmpty();
-  }
-
-  private static boolean isReview(Change other, Change missed, ConditionPath path, Node moved) {
-    return other.path().depth == path.depth
-        ? other.record().coversRecord(missed.record())
-        : other.record().coversId(moved.placement.id());
+  /** The mover's own record covers {@code move}, so it must cover {@code missed} too. */
+  private static boolean isReview(Change other, Change missed, ConditionPath path, Move move) {
+    ConditionRecord record = other.record();
+    return record.coversId(move.id)
+        && (other.path().depth < path.depth || record.coversRecord(missed.record()));
   }
 
   /** A move leaves a crossing in its source, which a later change there covers. */
@@ -75,10 +101,13 @@ public final class Departures {
         return false;
       }
     }
-    return change.record().coversId(former.id())
+    boolean isInherited = moved.isPart() && former.kind() == EntryKind.INITIAL;
+    return change
+            .record()
+            .coversId(isInherited ? moved.getFamily(moved.getSplitKind()) : former.id())
         && nodes.getNode(former.family()).<Entry.Crossing>getList(EntryKind.CROSSING).stream()
             .filter(each -> each.node() == moved.id)
-            .filter(each -> each.isMove() || each.cause() == Entry.Crossing.Cause.DEPARTURE)
+            .filter(Departures::isDeparture)
             .anyMatch(each -> !change.record().coversId(each.id()));
   }
 
@@ -93,34 +122,45 @@ public final class Departures {
         : member;
   }
 
-  /** Returns the latest placements of {@code node} that may have another parent. */
-  private static List<Entry.Placement> listFormerPlacements(NodeSource nodes, Node node) {
-    List<Entry.Placement> placements = new ArrayList<>(0);
+  /** Returns the latest moves of {@code node} whose source may be another parent. */
+  private static List<Move> listMoves(NodeSource nodes, Node node) {
+    List<Move> moves = new ArrayList<>(0);
     Entry.Placement placement = node.placement;
     for (int count = 0;
         count < MAX_PLACEMENT_COUNT && placement.kind() != EntryKind.INITIAL;
         count++) {
+      long id = placement.id();
       placement = Candidates.getNext(node, placement);
       if (placement.family() != node.placement.family() || hasParts(nodes, placement.family())) {
-        placements.add(placement);
+        moves.add(new Move(id, placement));
       }
     }
-    return placements;
+    return moves;
   }
 
   private static boolean hasParts(NodeSource nodes, long familyId) {
-    Node family = nodes.findVisibleNode(familyId);
+    Node family = nodes.findFetchedNode(familyId);
     return family != null && family.hasKind(EntryKind.CHILD_BOUNDARY);
   }
 
-  /** Reads no node of the memory area. */
-  private static @Nullable ConditionPath findParentPath(NodeSource nodes, Entry.Placement former) {
-    Node family = nodes.findVisibleNode(former.family());
-    Node parent =
-        family == null
-            ? null
-            : nodes.findVisibleNode(
-                KeyRange.findOwner(family, EntryKind.CHILD_BOUNDARY, former.key(), nodes.sites));
-    return parent == null ? null : ConditionPath.read(nodes, List.of(parent));
+  /**
+   * Returns the paths with a change among those of the parent at {@code former}, and of the node
+   * from which that was split.
+   */
+  private static List<ConditionPath> listSourcePaths(NodeSource nodes, Entry.Placement former) {
+    Node family = nodes.findFetchedNode(former.family());
+    return family == null
+        ? List.of()
+        : LongStream.of(findOwnerId(nodes, family, former), family.id)
+            .distinct()
+            .mapToObj(nodes::findVisibleNode)
+            .filter(Objects::nonNull)
+            .map(parent -> ConditionPath.read(nodes, List.of(parent)))
+            .filter(path -> !path.changes.isEmpty())
+            .toList();
+  }
+
+  private static long findOwnerId(NodeSource nodes, Node family, Entry.Placement placement) {
+    return KeyRange.findOwner(family, EntryKind.CHILD_BOUNDARY, placement.key(), nodes.sites);
   }
 }

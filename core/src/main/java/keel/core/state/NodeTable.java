@@ -188,6 +188,15 @@ public final class NodeTable extends NodeSource {
     };
   }
 
+  /** Returns the node {@code id} before the open transaction, and leaves no object on the heap. */
+  public @Nullable Node readNodeBeforeTransaction(long id) {
+    Node node = cache.get(id);
+    if (node == null) {
+      return backing.loadNode(id);
+    }
+    return node.before == null ? node : getBefore(node);
+  }
+
   /** Returns whether the node {@code id} is an object, so that finding it reads no record. */
   public boolean isCached(long id) {
     return cache.containsKey(id);

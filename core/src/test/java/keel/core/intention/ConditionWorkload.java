@@ -204,7 +204,11 @@ class ConditionWorkload extends StructureWorkload {
   private boolean isCancelledReview(List<Action> actions, Action action, String word) {
     Action undone = findUndone(action);
     if (undone != null && findUndone(undone) == null) {
-      return hasConditionConflict(action.before(), word)
+      boolean restoresMark =
+          action.getOriginal().kind() == Kind.RELABEL
+              && !readConditions(action.before(), word)
+                  .containsAll(readConditions(action.after(), word));
+      return (!restoresMark && hasConditionConflict(action.before(), word))
           || hasConditionConflict(undone.before(), word);
     }
     return hasConditionConflict(action.before(), word)

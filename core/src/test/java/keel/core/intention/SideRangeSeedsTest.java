@@ -117,8 +117,8 @@ class SideRangeSeedsTest {
 
   @Test
   void wordsThatAMoverHadNotSeenKeepTheirConcurrentMarkOrAreListed() {
-    assertHistoriesPass(WorkloadType.TYPED_CONDITIONS, ClockMode.LIVE, 584);
-    assertHistoriesPass(WorkloadType.TYPED_CONDITIONS, ClockMode.OFFLINE, 12414, 13962);
+    assertHistoriesPass(WorkloadType.TYPED_CONDITIONS, ClockMode.LIVE, 584, 104342, 108723, 111746);
+    assertHistoriesPass(WorkloadType.TYPED_CONDITIONS, ClockMode.OFFLINE, 12414, 13962, 201114);
   }
 
   @Test
@@ -129,6 +129,32 @@ class SideRangeSeedsTest {
   @Test
   void revertOfAMarkThatIsRedoneOverAnUndoneSplitIsListed() {
     assertHistoriesPass(WorkloadType.CONDITIONS, ClockMode.LIVE, 28493);
+  }
+
+  @Test
+  void undoClosesNoConflictOfConditions() {
+    assertHistoriesPass(WorkloadType.TYPED_CONDITIONS, ClockMode.LIVE, 100813, 103391, 105538);
+    assertHistoriesPass(WorkloadType.TYPED_CONDITIONS, ClockMode.OFFLINE, 222553, 224208);
+    assertHistoriesPass(WorkloadType.CONDITIONS, ClockMode.OFFLINE, 213383);
+  }
+
+  @Test
+  @ExpectedToFail(value = "a restored mark keeps the split", symptom = "visible undo of RELABEL")
+  void undoneRemovalOfAMarkLeavesAConcurrentUndoOfTheSplitOfItsParagraph() {
+    assertHistoriesPass(WorkloadType.CONDITIONS, ClockMode.LIVE, 111787);
+  }
+
+  @Test
+  void markInAConcurrentPartWithAnotherMarkIsListed() {
+    assertHistoriesPass(WorkloadType.CONDITIONS, ClockMode.OFFLINE, 205272);
+  }
+
+  /** See journal/conditions.md. */
+  @ParameterizedTest
+  @CsvSource({"CONDITIONS, 210386", "TYPED_CONDITIONS, 224050"})
+  @ExpectedToFail(value = "the part is not joined", symptom = "(unseen|lost) condition")
+  void partOfAConcurrentlyJoinedAndMarkedParagraphIsListed(WorkloadType type, long seed) {
+    assertHistoriesPass(type, ClockMode.OFFLINE, seed);
   }
 
   @Test

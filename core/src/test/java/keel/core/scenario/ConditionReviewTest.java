@@ -62,6 +62,7 @@ class ConditionReviewTest {
           List<Peer> peers = Scenario.createPeers(TREE, 2);
           createConflict(peers);
           Peer peer = peers.getFirst();
+          peer.restart(); // The edit then finds no node on the heap.
           Id edit = command.apply(peer);
           for (int count = 0; count < 3; count++) {
             assertThat(peer.describeConflicts()).as(name).isEmpty();
@@ -155,23 +156,35 @@ class ConditionReviewTest {
 
   @Test
   void moveOutOfAConcurrentlyMarkedSectionIsListedUntilItsReview() {
-    for (String command : List.of("dismissal", "mark", "undo of the mark", "undo of the move")) {
+    for (String command : List.of("dismissal", "mark", "undo")) {
       List<Peer> peers = Scenario.createPeers(TREE, 2);
       Peer marker = peers.getFirst();
       marker.spliceText("a", 0, 0, "Lock it. ");
       Id mark = setCondition(marker, "S", "H-101");
-      Id move = peers.getLast().moveNode("a", "T", 0);
+      peers.getLast().moveNode("a", "T", 0);
       assertConflictNamesSection(peers, command);
       String conflictId = marker.document.listConflicts().getFirst().id();
       Id _ =
           switch (command) {
             case "dismissal" -> marker.apply(new Operation.Dismiss(conflictId));
             case "mark" -> setCondition(marker, "T", "H-101");
-            case "undo of the mark" -> marker.undoEdit(mark);
-            default -> peers.getLast().undoEdit(move);
+            default -> marker.undoEdit(mark);
           };
       Peer.synchronize(peers);
       assertThat(marker.describeConflicts()).as(command).isEmpty();
+    }
+  }
+
+  @Test
+  void undoneEditOfTheSectionLeavesTheConflictOfADepartedNodeOpen() {
+    for (String name : List.of("deletion of the section", "repeated mark", "removed mark")) {
+      List<Peer> peers = Scenario.createPeers(TREE, 2);
+      Peer marker = peers.getFirst();
+      setCondition(marker, "S", "H-101");
+      peers.getLast().moveNode("a", "T", 0);
+      Peer.synchronize(peers);
+      marker.undoEdit(CLOSING_EDITS.get(name).apply(marker));
+      assertThat(marker.describeConflicts()).as(name).containsExactly(CONFLICT);
     }
   }
 

@@ -15,6 +15,7 @@ import keel.core.conflict.ConditionConflicts.Summary;
 import keel.core.conflict.ConditionPath;
 import keel.core.conflict.ConditionRecord;
 import keel.core.conflict.ConditionRecord.Kind;
+import keel.core.conflict.Departures;
 import keel.core.edit.context.BoundaryCopies;
 import keel.core.edit.context.EditContext;
 import keel.core.edit.context.TextRecorder;
@@ -48,6 +49,7 @@ public final class ClosedConflicts {
 
   private final LongSet rootIds = new LongOpenHashSet(0);
   private final LongSet visitedIds = new LongOpenHashSet(0);
+  private final LongSet examinedFamilyIds = new LongOpenHashSet(0);
 
   // What the undone edits have recorded.
   private final List<ConditionRecord> undoneClosures = new ArrayList<>(0);
@@ -148,17 +150,50 @@ public final class ClosedConflicts {
       return;
     }
     List<Node> rootMembers = Joins.listMembers(before, host);
-    addConflict(root, root.id, ConditionConflicts.findSummary(before, rootPath, rootMembers, true));
+    Summary summary = ConditionConflicts.findSummary(before, rootPath, rootMembers, true);
+    if (summary != null && isUndo && host.id != root.id && keepsUnreviewedText(root, rootPath)) {
+      conflictsByNode.putIfAbsent(root.id, new OpenConflict(root.id, summary, true));
+    }
+    addConflict(root, root.id, summary);
+    addDepartedNodes(before, root, host, rootPath);
     List<Visit> stack = new ArrayList<>();
     pushChildren(host, rootMembers, rootPath, stack);
     while (!stack.isEmpty()) {
       Visit visit = stack.removeLast();
-      Node node = before.findVisibleNode(visit.id);
-      if (node != null) {
+      Node node = edit.nodes.readNodeBeforeTransaction(visit.id);
+      if (node != null && node.state.isVisible()) {
         List<Node> members = Joins.listMembers(before, node);
         ConditionPath path = new ConditionPath(visit.parentPath, members);
         addConflict(root, node.id, ConditionConflicts.findSummary(before, path, members, false));
+        addDepartedNodes(before, root, node, path);
         pushChildren(node, members, path, stack);
+      }
+    }
+  }
+
+  /** A separation can take the text of its host's conflict, and leave its conditions. */
+  private boolean keepsUnreviewedText(Node separated, ConditionPath formerPath) {
+    ConditionPath path = ConditionRecorder.findPath(edit.nodes, separated);
+    return path != null && path.hash == formerPath.hash;
+  }
+
+  /**
+   * A new change would count as having seen them leave, but its author reviews only the subtree.
+   */
+  private void addDepartedNodes(NodeSource before, Node root, Node parent, ConditionPath path) {
+    if (path.changes.isEmpty() || !examinedFamilyIds.add(parent.childFamily)) {
+      return;
+    }
+    for (Node departed : Departures.listDepartedNodes(before, parent)) {
+      Summary summary = findSummary(before, departed.id, false);
+      Node source = findShownHost(edit.nodes, parent.id);
+      ConditionPath sourcePath =
+          source == null ? null : ConditionRecorder.findPath(edit.nodes, source);
+      ConditionPath nodePath =
+          ConditionRecorder.findPath(edit.nodes, edit.nodes.getNode(departed.id));
+      if (summary != null && nodePath != null) {
+        boolean staysOpen = sourcePath != null && !nodePath.hasConditionsOf(sourcePath);
+        conflictsByNode.putIfAbsent(departed.id, new OpenConflict(root.id, summary, staysOpen));
       }
     }
   }
@@ -171,10 +206,7 @@ public final class ClosedConflicts {
     NodeSource before = createFormerSource();
     if (AttributeScopes.lacksConditionChange(before, formerHost, part.id)) {
       writeClosure(
-          formerHost.id,
-          Kind.JOINED_PART,
-          part.id,
-          new Summary(0, LongList.of(), LongList.of(), false, false));
+          formerHost.id, Kind.JOINED_PART, part.id, new Summary(0, LongList.of(), LongList.of()));
     }
   }
 
@@ -202,11 +234,10 @@ public final class ClosedConflicts {
 
   private void addConflict(Node root, long nodeId, @Nullable Summary summary) {
     if (summary != null && !conflictsByNode.containsKey(nodeId)) {
-      Summary present =
-          isUndo && !undoneReopenings.contains(nodeId)
-              ? findSummary(edit.nodes, nodeId, nodeId == root.id)
-              : null;
-      boolean staysOpen = present != null && (summary.hasArrival() || present.hasDeparture());
+      boolean staysOpen =
+          isUndo
+              && !undoneReopenings.contains(nodeId)
+              && findSummary(edit.nodes, nodeId, nodeId == root.id) != null;
       conflictsByNode.put(nodeId, new OpenConflict(root.id, summary, staysOpen));
     }
   }
@@ -216,7 +247,7 @@ public final class ClosedConflicts {
     List<Runnable> writes = new ArrayList<>(0);
     conflictsByNode.forEach(
         (id, conflict) -> {
-          if (findSummary(edit.nodes, id, true) == null) {
+          if (findSummary(edit.nodes, id, false) == null) {
             Summary summary = conflict.summary;
             writes.add(
                 conflict.staysOpen

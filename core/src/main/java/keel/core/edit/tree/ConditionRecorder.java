@@ -295,8 +295,7 @@ public record ConditionRecorder(
       // The highest id of a site may be one that a delayed request did not see.
       content.addElements(0, tree.readFullContext(host, base == null ? _ -> {} : content::add));
       for (Node member : Joins.listMembers(edit.nodes, host)) {
-        Departures.listFormerChanges(edit.nodes, member)
-            .forEach(change -> content.add(change.record().origin()));
+        content.addAll(Departures.listReviewedIds(edit.nodes, member));
       }
     } else {
       content.removeIf((long id) -> edit.isOwnSite(id));
