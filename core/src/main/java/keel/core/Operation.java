@@ -36,8 +36,18 @@ public sealed interface Operation {
   /** Returns a deleted or retained subtree to the position that it was deleted from. */
   record Restore(Id node) implements Operation {}
 
-  /** Moves a subtree, also out of the memory area. */
-  record Move(Id node, Id parent, Position position) implements Operation {}
+  /**
+   * Moves a subtree, also out of the memory area.
+   *
+   * @param formerKey an order key that the node has had, with site ids for site indexes. It is used
+   *     if it lies at {@code position}, so nodes that return one by one keep their order.
+   */
+  record Move(Id node, Id parent, Position position, @Nullable List<Long> formerKey)
+      implements Operation {
+    public Move(Id node, Id parent, Position position) {
+      this(node, parent, position, null);
+    }
+  }
 
   /**
    * Replaces the label. If the client names the {@code previous} label that it saw, only that one

@@ -59,6 +59,7 @@ public final class ChoiceConflicts {
     return listGroups(node).stream()
         .filter(ChoiceConflicts::hasDifferentOutcomes)
         .filter(group -> group.stream().anyMatch(choice -> isInEffect(node, choice)))
+        .filter(group -> !hasLaterChosenPosition(node, group))
         .map(
             group ->
                 createDisagreement(
@@ -86,6 +87,17 @@ public final class ChoiceConflicts {
 
   private static boolean hasDifferentOutcomes(List<Choice> group) {
     return !group.stream().map(Choice::outcome).allMatch(group.getFirst().outcome()::agreesWith);
+  }
+
+  /** The resolution of a disagreement gives {@code node} the key of one choice in {@code group}. */
+  private static boolean hasLaterChosenPosition(Node node, List<Choice> group) {
+    return group.getFirst().outcome().type() == ChoiceOutcome.Type.POSITION
+        && node.<Choice>getList(EntryKind.CHOICE).stream()
+            .filter(later -> later.outcome().type() == ChoiceOutcome.Type.POSITION)
+            .filter(later -> later.timestamp() <= node.placement.timestamp())
+            .filter(later -> isInEffect(node, later))
+            .anyMatch(
+                later -> group.stream().allMatch(each -> each.timestamp() < later.timestamp()));
   }
 
   private static boolean isInEffect(Node node, Choice choice) {

@@ -54,6 +54,7 @@ import keel.core.state.Entry;
 import keel.core.state.Inverse;
 import keel.core.state.Node;
 import keel.core.state.NodeTable;
+import keel.core.state.OrderKeys;
 import keel.core.state.PackedIds;
 import keel.core.state.VersionVector;
 import keel.core.table.command.EntryPinner;
@@ -339,7 +340,9 @@ public final class EditBuilder {
     Node node = getActiveNode(move.node());
     Node parent = getActiveNode(move.parent());
     boolean changesTable = pinner.changesTable(move);
-    moves.moveNode(node, parent, move.position());
+    List<Long> key = move.formerKey();
+    moves.moveNode(
+        node, parent, move.position(), key == null ? null : OrderKeys.packKey(key, edit.sites));
     if (changesTable) {
       pinner.listFilledEntries(move.node()).forEach(id -> moves.renewPlacement(edit.getNode(id)));
     }

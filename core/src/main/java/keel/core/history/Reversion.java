@@ -13,6 +13,7 @@ import keel.core.paragraph.NodeViews;
 import keel.core.state.Entry;
 import keel.core.state.Node;
 import keel.core.state.NodeSource;
+import keel.core.state.OrderKeys;
 import keel.core.table.ColumnPins;
 import keel.core.tree.Placements;
 import org.jspecify.annotations.Nullable;
@@ -80,7 +81,7 @@ public final class Reversion {
     }
   }
 
-  /** Places the node after the last present sibling that preceded its earlier position. */
+  /** Gives the node its earlier key. */
   private void planLocation() {
     Entry.Placement placement = FormatOneSplits.resolvePlacement(nodes, earlier.placement());
     Node parent = nodes.getOwner(placement);
@@ -89,7 +90,8 @@ public final class Reversion {
     if (!parentId.equals(view.parent())
         || !position.equals(Placements.findPosition(nodes, node, node.placement))
         || ((node.hasDeleteMarker() || !node.state.isVisible()) && !earlier.isDeleted())) {
-      operations.add(new Operation.Move(view.id(), parentId, position));
+      List<Long> key = OrderKeys.unpackKey(placement.key(), nodes.sites);
+      operations.add(new Operation.Move(view.id(), parentId, position, key));
     }
   }
 }

@@ -1,6 +1,8 @@
 package keel.core.state;
 
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The keys that order siblings and characters. A key is an immutable int array of segments (digit,
@@ -50,6 +52,28 @@ public final class OrderKeys {
             && key[2] > 0
             && key[2] % OFFSET_STEP == 0;
     return isInitial ? key[2] / OFFSET_STEP - 1 : -1;
+  }
+
+  /** Returns {@code key} with the id of each site, so that it is independent of {@code sites}. */
+  public static List<Long> unpackKey(int[] key, SiteTable sites) {
+    return IntStream.range(0, key.length)
+        .mapToObj(at -> isSiteElement(at, key[at]) ? sites.getSite(key[at]) : (long) key[at])
+        .toList();
+  }
+
+  /** The inverse of {@link #unpackKey}; {@code sites} must know each site of {@code key}. */
+  public static int[] packKey(List<Long> key, SiteTable sites) {
+    return IntStream.range(0, key.size())
+        .map(
+            at ->
+                isSiteElement(at, key.get(at))
+                    ? sites.findIndex(key.get(at))
+                    : Math.toIntExact(key.get(at)))
+        .toArray();
+  }
+
+  private static boolean isSiteElement(int index, long value) {
+    return index % SEGMENT_LENGTH == 1 && value != SiteTable.INITIAL_SITE;
   }
 
   public static int compare(int[] first, int[] second, SiteTable sites) {

@@ -176,7 +176,8 @@ public final class BaseVersion {
         }
       }
     }
-    return new Operation.Move(move.node(), destination.parent, destination.position);
+    return new Operation.Move(
+        move.node(), destination.parent, destination.position, move.formerKey());
   }
 
   /**

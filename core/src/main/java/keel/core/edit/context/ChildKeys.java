@@ -40,6 +40,12 @@ public record ChildKeys(EditContext edit) {
     return index;
   }
 
+  /** Returns whether {@code key} lies before {@code index}, ignoring the child {@code node}. */
+  public boolean fitsIndex(int[] key, Node parent, int index, long node) {
+    KeyInterval gap = KeyInterval.before(edit.nodes, parent, index, node);
+    return edit.keys.isOrdered(gap.left(), key) && edit.keys.isOrdered(key, gap.right());
+  }
+
   private boolean hasUnseenRegrouping(Node parent, int index, boolean isForward) {
     return edit.baseVersion != null
         && Regroupings.listCrossings(edit.nodes.getNode(parent.childFamily), parent.getChild(index))

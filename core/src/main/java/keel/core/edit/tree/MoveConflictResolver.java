@@ -99,6 +99,9 @@ public record MoveConflictResolver(EditContext edit, MoveOperations moves) {
 
   private void moveToPlacement(Node node, Entry.Placement placement) {
     moves.moveNode(
-        node, edit.nodes.getOwner(placement), Placements.findPosition(edit.nodes, node, placement));
+        node,
+        edit.nodes.getOwner(placement),
+        Placements.findPosition(edit.nodes, node, placement),
+        placement.key());
   }
 }

@@ -59,6 +59,14 @@ public final class MoveOperations {
   }
 
   public void moveNode(Node node, Node parent, Position position) {
+    moveNode(node, parent, position, null);
+  }
+
+  /**
+   * Reuses {@code formerKey} of {@code node} if that lies at {@code position}. A new key would not
+   * sort correctly among the former keys of the neighbours that return later.
+   */
+  public void moveNode(Node node, Node parent, Position position, int @Nullable [] formerKey) {
     if (nodes.isAncestorOrSelf(node, parent)) {
       throw new InvalidOperationException(
           InvalidOperationException.Code.CYCLE,
@@ -68,7 +76,13 @@ public final class MoveOperations {
               + edit.sites.unpack(node.id));
     }
 
-    moveToIndex(node, parent, keys.findIndex(parent, position));
+    int index = keys.findIndex(parent, position);
+    if (formerKey != null && keys.fitsIndex(formerKey, parent, index, node.id)) {
+      moveToIndex(node, parent, index, formerKey);
+      confirmPosition(node);
+    } else {
+      moveToIndex(node, parent, index, null);
+    }
   }
 
   /**
@@ -112,7 +126,7 @@ public final class MoveOperations {
   /** Gives the listed {@code node} a new key between its neighbours. */
   void renewKey(Node node) {
     Node parent = nodes.getOwner(node.placement);
-    moveToIndex(node, parent, ChildLists.findChild(nodes, parent, node.id));
+    moveToIndex(node, parent, ChildLists.findChild(nodes, parent, node.id), null);
   }
 
   /**
@@ -394,10 +408,13 @@ public final class MoveOperations {
         && Placements.hasPosition(node, node.placement.withKey(formerKey));
   }
 
-  private void moveToIndex(Node node, Node parent, int index) {
+  private void moveToIndex(Node node, Node parent, int index, int @Nullable [] formerKey) {
     Displacement inherited = crossings.findInheritedDisplacement(node, parent, index);
     int[] limit = inherited == null ? null : inherited.crossing().range().upper();
-    int[] key = keys.createMoveKey(parent, index, node, edit.createId(), limit);
+    int[] key =
+        formerKey != null
+            ? formerKey
+            : keys.createMoveKey(parent, index, node, edit.createId(), limit);
     boolean keepsCrossings = crossings.keepsHiddenDisplacement(node, parent, index);
     moveToKey(node, parent, key);
     if (inherited != null) {
