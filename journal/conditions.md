@@ -85,11 +85,16 @@ That has the conditions that the witnesses saw, so the undo of the mark itself s
 | Only the local inverses name the conflicts | A revert derives its inverses from the steps. |
 | The steps name them | Chosen. Only a conflict that was open is reopened, so a single user gets none. |
 
+An edit that writes a change, or deletes under a mark, walks the subtree for open conflicts. In `ConditionBenchmark 20 20`, a further mark of a chapter of 20,000 nodes takes 22 ms of CPU time, in place of 3.
+A save takes 160 µs (153 before) and the listing after the heal 1.5 s (1.4); without marks 145 µs (152) and 0.28 s (0.31). These are medians of three alternating runs on a shared machine.
+
 ## Left
 
 - [A queued key](bugs/queued-key-takes-later-mark.md) counts as typed under the marks that its peer has when it is saved.
 - One author joins a paragraph, and then marks its section or redoes a mark of its host, while another splits it. The part has its own marks, under the section's, with no conflict (seeds 210386 and 224050).
   The scope of a redo covers no later join, and a change of a section does not say which of its paragraphs were joined.
+- The undo of a move into a concurrently marked section takes words from the mark that its author had not seen (seed 309211). It withdraws the placement from which `Departures` would read.
+- An undo reopens no conflict in a part that is split off concurrently (seed 302221), since its record is on the first part.
 - The undo of a move out of a concurrently marked section leaves its conflict open. Closing it hid a mark that the node had got meanwhile (seed 105538).
 - A deletion with its undo in a concurrently marked section is a needless conflict (`ConditionReviewTest`). The state does not say whether the marker saw the node before its deletion, or after it.
 

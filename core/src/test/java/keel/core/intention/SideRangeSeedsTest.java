@@ -158,6 +158,18 @@ class SideRangeSeedsTest {
   }
 
   @Test
+  @ExpectedToFail(value = "an undo leaves no former placement", symptom = "lost condition")
+  void undoOfAMoveIntoAConcurrentlyMarkedSectionIsListed() {
+    assertHistoriesPass(WorkloadType.TYPED_CONDITIONS, ClockMode.LIVE, 309211);
+  }
+
+  @Test
+  @ExpectedToFail(value = "the part lacks the undo's record", symptom = "unseen condition")
+  void undoReopensTheConflictOfAConcurrentPart() {
+    assertHistoriesPass(WorkloadType.CONDITIONS, ClockMode.LIVE, 302221);
+  }
+
+  @Test
   void nodeThatTwoUndosShowUnderAMarkIsListed() {
     assertHistoriesPass(WorkloadType.CONDITIONS, ClockMode.OFFLINE, 509905);
   }
