@@ -1960,7 +1960,7 @@ components:
       required: [node, kind]
       properties:
         node: { type: string }
-        kind: { enum: [inserted, deleted, restored, moved, split, joined, renamed, text, formatted, attribute, derived, resolved, unknown], description: "Only a comparison has `resolved`, for a conflict that was closed with its shown value, and only that of a subtree has `derived`, for what a node prints through reuse, a key or a reference. `unknown` if a history gap hides the earlier state of the node" }
+        kind: { enum: [inserted, deleted, restored, moved, split, joined, renamed, text, formatted, attribute, derived, resolved, unknown], description: "Only a comparison has `resolved`, for a conflict that was closed with its shown value, and only that of a subtree has `derived`, for what a node prints through reuse, a key or a reference, and for a warning outside the subtree that governs it. `unknown` if a history gap hides the earlier state of the node" }
         attribute: { type: string }
         before: { type: string }
         after: { type: string }

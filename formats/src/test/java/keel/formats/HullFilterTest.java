@@ -29,6 +29,7 @@ import keel.core.Id;
 import keel.core.NodeContent;
 import keel.core.NodeView;
 import keel.core.Operation;
+import keel.core.Position;
 import keel.core.document.Document;
 import keel.core.document.DocumentSnapshot;
 import keel.formats.comparison.ChangeBars;
@@ -37,6 +38,8 @@ import keel.formats.jsonl.ExportScope;
 import keel.formats.picture.BlobSource;
 import keel.formats.presentation.Hulls;
 import keel.formats.presentation.ManualTree;
+import keel.formats.presentation.Presenter;
+import keel.formats.presentation.TargetIndex;
 import keel.testing.ExpectedToFail;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -328,6 +331,104 @@ class HullFilterTest {
     Document document = importChapter(procedure.formatted("H1") + procedure.formatted("H2"));
 
     assertThat(readExports(document).get(ExportFormat.XML)).contains("Procedure 1-2 For H2");
+  }
+
+  @Test
+  void chaptersAndTablesKeepTheirNumbersAfterAnOmittedPartOrUnnumberedSection() throws IOException {
+    String table =
+        "<table><title>%s</title><tgroup cols='1'><tbody><row><entry>1</entry></row></tbody></tgroup></table>";
+    Document book =
+        importSources(
+            "book.xml",
+            formatBook(
+                """
+                <part condition='H1'><title>Tug</title><chapter><title>Winch</title><para>Grease.</para></chapter></part>
+                <part><title>Hull</title><chapter><title>Tank</title><simplesect condition='H1'><title>Old</title>%s</simplesect>
+                <simplesect><title>New</title>%s</simplesect></chapter></part>"""
+                    .formatted(table.formatted("Shims"), table.formatted("Bolts"))));
+    Document map =
+        importSources(
+            "map.ditamap",
+            """
+            <!DOCTYPE bookmap PUBLIC '-//OASIS//DTD DITA BookMap//EN' 'bookmap.dtd'><bookmap><title>Manual</title>
+            <part navtitle='Tug' product='H1'><chapter href='Winch.dita'/></part>
+            <part navtitle='Hull'><chapter href='Tank.dita'/></part></bookmap>""",
+            "Winch.dita",
+            formatTopic("Winch", "<p>Grease.</p>"),
+            "Tank.dita",
+            formatTopic("Tank", "<p>Drain.</p>"));
+
+    assertThat(readExports(book).values()).allMatch(text -> text.contains("Table 2-2 Bolts"));
+    for (Document document : List.of(book, map)) {
+      assertThat(readExports(document).values())
+          .allSatisfy(
+              text ->
+                  assertThat(text)
+                      .contains("Part II Hull", "2 Tank")
+                      .doesNotContain("Tug", "Winch", "Grease", "Shims"));
+    }
+  }
+
+  @Test
+  void stepAfterAGroupForOtherHullsDoesNotGetItsCondition() throws IOException {
+    Document document =
+        importChapter(
+            "<procedure><step><para>Drain.</para><substeps condition='H1'><step><para>Bypass.</para></step></substeps></step></procedure>");
+    applyEdit(
+        document,
+        new Operation.Insert(
+            SourceFixture.listIds(document, "step").getFirst(),
+            Position.LAST,
+            new NodeContent("step", "", "Vent.", Map.of(), List.of(), List.of())));
+    Path file =
+        Files.writeString(
+            directory.resolve("all.xml"), XmlFixture.exportText(document, ExportFormat.XML));
+
+    for (Document copy : List.of(document, addHulls(XmlFixture.importDocument(file)))) {
+      assertThat(readExports(copy).values())
+          .allSatisfy(text -> assertThat(text).contains("b. Vent.").doesNotContain("Bypass"));
+    }
+  }
+
+  @Test
+  void stepWhoseTitleIsAWarningIsKept() throws IOException {
+    Document document =
+        importChapter(
+            """
+            <procedure><step condition='H1'><title>WARNING: Hot oil</title><para>Wait.</para></step>
+            <step><para>Drain.</para></step></procedure>
+            <itemizedlist condition='H1'><title>WARNING LAMPS</title><listitem><para>Red.</para></listitem></itemizedlist>""");
+
+    assertThat(readExports(document).values())
+        .allSatisfy(text -> assertThat(text).contains("Hot oil", "H1]").doesNotContain("LAMPS"));
+  }
+
+  @Test
+  void comparisonOfASectionListsItsChangedAndDeletedGoverningWarnings() throws IOException {
+    Document document =
+        importChapter(
+            """
+            <warning><para>Vent below 2 bar.</para></warning><caution><para>Hot.</para></caution>
+            <caution><para>Heavy.</para></caution><section><title>Cover</title><para>Open.</para></section>""");
+    DocumentSnapshot before = document.createSnapshot();
+    applyEdit(
+        document,
+        new Operation.Splice(findNode(document, "Vent below 2 bar.").id(), 11, 1, "1", null));
+    applyEdit(
+        document, new Operation.Delete(SourceFixture.listIds(document, "caution").getFirst()));
+    DocumentSnapshot after = document.createSnapshot();
+    Id section = findNode(document, "Cover").id();
+    Comparison comparison = new Comparison(before, after, section, _ -> true);
+    comparison.includeDerivedChanges(
+        new Presenter(new ManualTree(before), () -> TargetIndex.build(before)),
+        new Presenter(new ManualTree(after), () -> TargetIndex.build(after)));
+    List<String> changes = new ArrayList<>();
+
+    assertThat(
+            comparison.reportChanges(
+                section, 100, change -> changes.add(change.before() + " → " + change.after())))
+        .isNull();
+    assertThat(changes).containsExactly("Vent below 2 bar. → Vent below 1 bar.", "Hot. → ");
   }
 
   @Test

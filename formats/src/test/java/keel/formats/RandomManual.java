@@ -40,6 +40,7 @@ final class RandomManual {
   private final List<String> warnings = new ArrayList<>();
   private final List<String> scopes = new ArrayList<>();
   private final StringBuilder library = new StringBuilder();
+  private final StringBuilder keys = new StringBuilder();
   private boolean isOnlyForH1;
   private int wordCount;
 
@@ -53,7 +54,7 @@ final class RandomManual {
       files.put(
           "map.ditamap",
           SourceFixture.formatMap(
-              chapters + "<topicref href='library.dita' processing-role='resource-only'/>"));
+              keys + chapters + "<topicref href='library.dita' processing-role='resource-only'/>"));
     } else {
       files.put("book.xml", SourceFixture.formatBook(chapters));
     }
@@ -67,6 +68,8 @@ final class RandomManual {
           return createScope(
               title,
               () -> {
+                String prerequisite =
+                    isDita && random.nextInt(3) == 0 ? createTextWarning("prereq") : "";
                 String blocks = repeatContent(3, this::createBlock);
                 String procedure = createProcedure();
                 String sections =
@@ -77,7 +80,7 @@ final class RandomManual {
                 files.put(
                     title + ".dita",
                     SourceFixture.formatTask(
-                        title, "<context>" + blocks + "</context>" + procedure));
+                        title, prerequisite + "<context>" + blocks + "</context>" + procedure));
                 return " href='" + title + ".dita'>" + sections;
               });
         });
@@ -95,19 +98,58 @@ final class RandomManual {
         () -> {
           String word = addValue("step", "(?<= )\\d\\.(?= )", false);
           String rest = random.nextInt(3) == 0 ? createWarning() : "";
-          return isDita
-              ? "><cmd>" + word + "</cmd><info>" + rest + "</info>"
-              : "><para>" + word + "</para>" + rest;
+          if (!isDita) {
+            return "><para>" + word + "</para>" + rest;
+          }
+          String substeps = random.nextInt(3) == 0 ? repeatContent(2, this::createSubsteps) : "";
+          String result = random.nextInt(6) == 0 ? createTextWarning("stepresult") : "";
+          return "><cmd>" + word + "</cmd><info>" + rest + "</info>" + substeps + result;
         });
   }
 
+  private String createSubsteps() {
+    return createMarked(
+        "substeps",
+        () ->
+            "><substep><cmd>%s</cmd></substep>"
+                .formatted(addValue("sub", "(?<= )[a-z]\\.(?= )", false)));
+  }
+
+  private String createNumberedList(String attributes) {
+    return createMarked(
+        "orderedlist",
+        () ->
+            "%s><listitem><para>%s</para></listitem>"
+                .formatted(attributes, addValue("item", "(?<= )\\d\\.(?= )", false)));
+  }
+
+  private String createFootnote() {
+    return (isDita ? "<p>Fill.%s</p>" : "<para>Fill.%s</para>")
+        .formatted(
+            createMarked(
+                isDita ? "fn" : "footnote",
+                () ->
+                    (isDita ? ">%s" : "><para>%s</para>")
+                        .formatted(addValue("footnote", "", true))));
+  }
+
+  /** Returns the element {@code name} with a warning as its own text. */
+  private String createTextWarning(String name) {
+    String word = createWord("hazard");
+    warnings.add(word);
+    return "<%1$s>%2$s%3$s</%1$s>"
+        .formatted(name, SIGNAL_FORMS.get(random.nextInt(SIGNAL_FORMS.size())), word);
+  }
+
   private String createBlock() {
-    return switch (random.nextInt(isDita ? 5 : 7)) {
+    return switch (random.nextInt(isDita ? 6 : 9)) {
       case 0, 1 -> createWarning();
       case 2 -> createTable() + createParagraph();
       case 3 -> createDefinitions();
       case 4 -> createParagraph();
-      case 5 ->
+      case 5 -> createFootnote();
+      case 6 -> createNumberedList("") + createNumberedList(" continuation='continues'");
+      case 7 ->
           "<segmentedlist><segtitle>Dry</segtitle><segtitle>Oiled</segtitle><seglistitem>"
               + repeatContent(2, () -> createLeaf("seg", "Dry:|Oiled:", true))
               + "</seglistitem></segmentedlist>";
@@ -178,7 +220,7 @@ final class RandomManual {
     warnings.addAll(List.of(first, second));
     String signal = SIGNAL_FORMS.get(random.nextInt(SIGNAL_FORMS.size()));
     String markup =
-        switch (random.nextInt(6)) {
+        switch (random.nextInt(11)) {
           case 0 -> "<warning MARK><para>%1$s</para><para MARK>%2$s</para></warning>";
           case 1 -> "<para MARK>%3$s%1$s %2$s</para>";
           case 2 ->
@@ -187,6 +229,32 @@ final class RandomManual {
               "<informaltable MARK><tgroup cols='1'><tbody><row><entry>FARE</entry></row>"
                   + "<row MARK><entry>%1$s</entry></row><row><entry>%2$s</entry></row></tbody></tgroup></informaltable>";
           case 4 -> "<note MARK><para>%3$s%1$s</para><para>%2$s</para></note>";
+          case 5 ->
+              isDita
+                  ? "<pre MARK>%3$s%1$s %2$s</pre>"
+                  : "<literallayout MARK>%3$s%1$s %2$s</literallayout>";
+          case 6 ->
+              isDita
+                  ? "<p MARK>Check.<fn>%3$s%1$s %2$s</fn></p>"
+                  : "<para MARK>Check.<footnote><caution><para>%1$s %2$s</para></caution></footnote></para>";
+          case 7 -> {
+            library.append("<p><ph id='%1$s'>%2$s%1$s</ph></p>".formatted(first, signal));
+            yield isDita
+                ? "<p MARK><ph conref='library.dita#library/%1$s'/> %2$s</p>"
+                : "<itemizedlist MARK><title>Warning: %1$s</title><listitem><para>%2$s</para></listitem></itemizedlist>";
+          }
+          case 8 -> {
+            library.append("<p id='%1$s'>%2$s%1$s:</p>".formatted(first, signal));
+            yield isDita
+                ? "<p conref='library.dita#library/%1$s'/><ul MARK><li>%2$s</li></ul>"
+                : "<itemizedlist><listitem MARK><para>%3$s%1$s %2$s</para></listitem></itemizedlist>";
+          }
+          case 9 -> {
+            keys.append(SourceFixture.formatKey(first, signal + first));
+            yield isDita
+                ? "<p MARK><keyword keyref='%1$s'/> %2$s</p>"
+                : "<screen MARK>%3$s%1$s %2$s</screen>";
+          }
           default -> isDita ? "" : "<important MARK><para>%1$s %2$s</para></important>";
         };
     if (markup.isEmpty()) {

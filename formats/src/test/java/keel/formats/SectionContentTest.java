@@ -45,6 +45,31 @@ class SectionContentTest {
         .isEqualTo("1-TkgLw3sLq9Nx5ABLfRiKGlnQz22QFtqLa_aChXQRGtg");
   }
 
+  /** The page lowers the digit, as that of format 4 did, but a reference now reads otherwise. */
+  @Test
+  void approvalOfFormatFourCoversASubscriptButNoFusedReference() throws IOException {
+    Document document =
+        importTopic(
+            """
+            <topic id="t"><title>Pump</title><topic id="bore"><title>Bore</title><body>
+            <p id="size">Ream 25<sub>0</sub></p></body></topic>
+            <topic id="pin"><title>Pin</title><body><p><xref href="#bore/size"/></p></body></topic></topic>""");
+    List<SectionContent.Line> lines = readSection(document, "Bore").lines();
+    List<SectionContent.Line> formerLines =
+        lines.stream()
+            .map(
+                line ->
+                    new SectionContent.Line(
+                        line.node(), line.text().replace("_", ""), line.markup(), List.of()))
+            .toList();
+
+    assertThat(lines.getLast().text()).isEqualTo("Ream 25_0");
+    assertThat(lines.getLast().markup()).doesNotContain("#text");
+    assertThat(SectionContent.listHashes(lines)).contains(SectionContent.hashLines(formerLines));
+    assertThat(readSection(document, "Pin").lines().getLast().formatFourText())
+        .isEqualTo("Ream 25_0");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"SAE 40", "Hot oil", "M8"})
   void hashCoversReusedInheritedAndTabularText(String text) throws IOException {

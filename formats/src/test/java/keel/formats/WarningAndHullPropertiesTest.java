@@ -11,21 +11,29 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import keel.core.Id;
 import keel.core.NodeView;
+import keel.core.Operation;
+import keel.core.Position;
 import keel.core.document.Document;
 import keel.core.document.DocumentSnapshot;
 import keel.formats.RandomManual.Value;
 import keel.formats.comparison.ChangeBars;
+import keel.formats.comparison.Comparison;
 import keel.formats.html.SectionRenderer;
 import keel.formats.jsonl.ExportScope;
 import keel.formats.picture.BlobSource;
 import keel.formats.presentation.Hulls;
 import keel.formats.presentation.ManualTree;
+import keel.formats.presentation.Presenter;
 import keel.formats.presentation.TargetIndex;
 import org.apache.pdfbox.Loader;
 import org.apache.pdfbox.pdmodel.PDDocument;
@@ -41,6 +49,8 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class WarningAndHullPropertiesTest {
   private static final int SEED_COUNT = 8;
+  private static final Pattern CHANGE_BAR =
+      Pattern.compile("class=\"[^\"]*\\b(changed|added|removed)\\b");
 
   @TempDir Path directory;
 
@@ -52,12 +62,7 @@ class WarningAndHullPropertiesTest {
     int warningCount = 0;
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       RandomManual manual = new RandomManual(seed, isDita);
-      Document document =
-          XmlFixture.importDocument(
-              XmlFixture.writeFiles(manual.files, Files.createTempDirectory(directory, "source"))
-                  .getFirst());
-      XmlFixture.applyEdit(document, Hulls.planListing(document, "H1", true));
-      XmlFixture.applyEdit(document, Hulls.planListing(document, "H2", true));
+      Document document = importManual(manual);
       // A removed hull's content must stay out of the other copies.
       XmlFixture.applyEdit(document, Hulls.planListing(document, "H1", seed % 2 == 0));
       Value step =
@@ -77,6 +82,109 @@ class WarningAndHullPropertiesTest {
     } else {
       XmlFixture.assertValidDocBook(5, archiveFiles);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void everyPageWhoseWarningsChangeHasABar(boolean isDita) throws Exception {
+    int changedPageCount = 0;
+    for (int seed = 0; seed < SEED_COUNT / 2; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      Document document = importManual(new RandomManual(seed, isDita));
+      for (int editIndex = 0; editIndex < 4; editIndex++) {
+        DocumentSnapshot before = document.createSnapshot();
+        XmlFixture.applyEdit(document, planWarningEdit(document, random, editIndex));
+        DocumentSnapshot after = document.createSnapshot();
+        for (String hull : Arrays.asList(null, "H2")) {
+          Map<String, String> formerPages = renderPages(before, before, hull);
+          for (Map.Entry<String, String> page : renderPages(before, after, hull).entrySet()) {
+            String name =
+                "seed %d, edit %d, %s for %s".formatted(seed, editIndex, page.getKey(), hull);
+            // A section that has grown may have been divided into further pages.
+            String former = formerPages.getOrDefault(page.getKey(), "");
+            assertThat(former).as(name).doesNotContainPattern(CHANGE_BAR);
+            if (!former.isEmpty() && !listHazards(former).equals(listHazards(page.getValue()))) {
+              changedPageCount++;
+              assertThat(page.getValue()).as(name).containsPattern(CHANGE_BAR);
+            }
+          }
+        }
+      }
+    }
+    assertThat(changedPageCount).isGreaterThan(SEED_COUNT * 4);
+  }
+
+  /** Changes, deletes or adds a warning, by turns. */
+  private static Operation planWarningEdit(
+      Document document, SplittableRandom random, int editIndex) {
+    List<NodeView> nodes =
+        XmlFixture.listNodes(document).stream()
+            .filter(node -> node.text().contains("hazard") && !node.type().equals("entry"))
+            .toList();
+    NodeView node = nodes.get(random.nextInt(nodes.size()));
+    return switch (editIndex) {
+      case 0 -> new Operation.Splice(node.id(), node.text().indexOf("hazard") + 6, 0, "0", null);
+      case 1 ->
+          new Operation.Insert(
+              node.parent(),
+              Position.LAST,
+              XmlFixture.createParent(
+                  "sidebar", "", XmlFixture.createParent("warning", "hazard00x")));
+      default -> new Operation.Delete(node.id());
+    };
+  }
+
+  /** Returns the view of each section, and the pages of the site. */
+  private static Map<String, String> renderPages(
+      DocumentSnapshot baseline, DocumentSnapshot state, @Nullable String hull) throws IOException {
+    ByteArrayOutputStream site = new ByteArrayOutputStream();
+    Formats.exportDocument(
+        state,
+        new ExportRequest(
+            ExportFormat.SITE,
+            ExportScope.MANUAL,
+            null,
+            "",
+            new ChangeBars(new Comparison(baseline, state, state.getRootId(), _ -> true), "A"),
+            _ -> "",
+            UnaryOperator.identity(),
+            hull),
+        BlobSource.EMPTY,
+        site);
+    Map<String, String> pages = new TreeMap<>(XmlFixture.readArchive(site.toByteArray()));
+    pages.keySet().removeIf(path -> !path.startsWith("pages/"));
+    TargetIndex formerTargets = TargetIndex.build(baseline);
+    TargetIndex targets = TargetIndex.build(state);
+    ManualTree tree = new ManualTree(state);
+    for (NodeView node : XmlFixture.listNodes(state)) {
+      if (tree.isSection(node) && tree.getOrigin(node).isPrinted()) {
+        SectionRenderer renderer = new SectionRenderer(state, node.id(), hull, () -> targets);
+        ChangeBars bars =
+            renderer.findChangeBars(
+                baseline, "A", new Presenter(new ManualTree(baseline), () -> formerTargets));
+        pages.put("view of " + node.id(), renderer.renderSection(bars, _ -> "", BlobSource.EMPTY));
+      }
+    }
+    return pages;
+  }
+
+  /** Returns the words of the warnings in {@code html}, without those that a notice quotes. */
+  private static List<String> listHazards(String html) {
+    return Pattern.compile("hazard\\d+x")
+        .matcher(html.replaceAll("<p class=\"removed\">.*?</p>", ""))
+        .results()
+        .map(MatchResult::group)
+        .toList();
+  }
+
+  private Document importManual(RandomManual manual) throws IOException {
+    Document document =
+        XmlFixture.importDocument(
+            XmlFixture.writeFiles(manual.files, Files.createTempDirectory(directory, "source"))
+                .getFirst());
+    XmlFixture.applyEdit(document, Hulls.planListing(document, "H1", true));
+    XmlFixture.applyEdit(document, Hulls.planListing(document, "H2", true));
+    return document;
   }
 
   /** Checks the whole manual, and the section and the procedure around {@code step}. */
@@ -114,9 +222,8 @@ class WarningAndHullPropertiesTest {
           String text = readExport(document, format, roots.get(depth), hull);
           String name = "%s, %s of %s for %s".formatted(caseName, format, scope, hull);
           checkWarnings(values, text, hull, name);
-          // A part of a DITA manual, and JSON Lines, cannot state the numbers of sections.
-          boolean keepsSectionNumbers =
-              format.isRendered() || (format != ExportFormat.JSONL && (depth == 0 || !isDita));
+          // A part of a DITA manual cannot state the numbers of sections.
+          boolean keepsSectionNumbers = format.isRendered() || depth == 0 || !isDita;
           if (hull != null && format != ExportFormat.PDF) {
             checkLabels(
                 filterValues(
@@ -166,7 +273,11 @@ class WarningAndHullPropertiesTest {
       int index = text.indexOf(value.word());
       if (index >= 0) {
         assertThat(value.mayRemain()).as("%s: %s in %s", name, value.word(), text).isTrue();
-        assertThat(text.substring(index, Math.min(text.length(), index + 45)))
+        // The condition of a footnote precedes its text.
+        assertThat(
+                value.word().startsWith("footnote")
+                    ? text.substring(index - 5, index)
+                    : text.substring(index, Math.min(text.length(), index + 45)))
             .as(name)
             .contains("H1]");
       }

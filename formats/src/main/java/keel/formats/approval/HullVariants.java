@@ -41,7 +41,8 @@ final class HullVariants {
                     line.node(),
                     ("For hull " + hull + ": " + line.text()).strip(),
                     "hull " + hull + " " + line.node() + " " + line.markup(),
-                    line.targets()))
+                    line.targets(),
+                    ("For hull " + hull + ": " + line.formatFourText()).strip()))
         .toList();
   }
 

@@ -27,6 +27,8 @@ final class LineBuilder {
   /** Starts what the presenter prints for a reference without a target. */
   private static final Pattern MISSING_TARGET = Pattern.compile("\\[missing[: ]");
 
+  private static final Pattern SCRIPT_SPAN = Pattern.compile(" su(b|per)script");
+
   final List<String> blobs = new ArrayList<>(0);
   private final List<Id> targets = new ArrayList<>(0);
 
@@ -36,10 +38,22 @@ final class LineBuilder {
   private final StringBuilder markup = new StringBuilder();
   private final NodeView node;
   private final String text;
+  private final String formatFourText;
+  private final boolean usesFormatFourScripts;
   private boolean hasBrokenLink;
 
   LineBuilder(Presenter presenter, NodeView node, Presentation presentation, int depth) {
+    this(presenter, node, presentation, depth, /* usesFormatFourScripts= */ false);
+  }
+
+  private LineBuilder(
+      Presenter presenter,
+      NodeView node,
+      Presentation presentation,
+      int depth,
+      boolean usesFormatFourScripts) {
     this.node = node;
+    this.usesFormatFourScripts = usesFormatFourScripts;
     StringBuilder words = new StringBuilder(appendNode(node, presentation, depth));
     for (int index = 0; index < footnotes.size(); index++) {
       words
@@ -48,7 +62,13 @@ final class LineBuilder {
           .append(']');
     }
     text = words.toString();
-    addSources(presenter);
+    formatFourText =
+        !usesFormatFourScripts && SCRIPT_SPAN.matcher(markup).find()
+            ? new LineBuilder(presenter, node, presentation, depth, true).text
+            : text;
+    if (!usesFormatFourScripts) {
+      addSources(presenter);
+    }
   }
 
   /** Adds the nodes whose words this line prints. A reused block has lines of its own. */
@@ -89,20 +109,17 @@ final class LineBuilder {
 
   /** Appends the markup of {@code node}, and returns its printed words. */
   private String appendNode(NodeView node, Presentation presentation, int depth) {
-    String text =
-        Whitespace.normalizeText(
-            presentation.heading()
-                + " "
-                + presentation.title().formatPrinted()
-                + " "
-                + presentation.formatAllText());
+    boolean isPlain =
+        presentation.title().spans().isEmpty() && presentation.text().spans().isEmpty();
+    String formatFourWords =
+        formatWords(isPlain ? presentation : presentation.useFormatFourScripts());
     markup.append(depth).append(' ').append(node.type());
     appendAttributes(node.attributes());
     // The printed words have no runs of white space, and do not tell a title from a text.
     if (!node.label().isEmpty()) {
       appendValue("#label", node.label());
     }
-    if (!node.text().equals(text) && !node.text().isEmpty()) {
+    if (!node.text().equals(formatFourWords) && !node.text().isEmpty()) {
       appendValue("#text", node.text());
     }
     for (Mark mark : node.marks()) {
@@ -120,7 +137,16 @@ final class LineBuilder {
     appendGenerated(presentation.generated());
     appendSpans(presentation.title());
     appendSpans(presentation.text());
-    return text;
+    return usesFormatFourScripts || isPlain ? formatFourWords : formatWords(presentation);
+  }
+
+  private static String formatWords(Presentation presentation) {
+    return Whitespace.normalizeText(
+        presentation.heading()
+            + " "
+            + presentation.title().formatPrinted()
+            + " "
+            + presentation.formatAllText());
   }
 
   /** Appends the markup of {@code footnote}, and returns its printed words. */
@@ -132,7 +158,8 @@ final class LineBuilder {
       PresentedText presented = presenter.presentMark(footnote.node(), mark);
       appendAttributes(mark.attributes());
       appendSpans(presented);
-      words.append(presented.formatAll());
+      words.append(
+          (usesFormatFourScripts ? presented.useFormatFourScripts() : presented).formatAll());
     } else {
       presenter
           .tree
@@ -152,7 +179,7 @@ final class LineBuilder {
   }
 
   SectionContent.Line createLine() {
-    return new SectionContent.Line(node.id(), text, markup.toString(), targets);
+    return new SectionContent.Line(node.id(), text, markup.toString(), targets, formatFourText);
   }
 
   boolean hasBrokenReference() {

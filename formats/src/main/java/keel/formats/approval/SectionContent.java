@@ -41,10 +41,16 @@ public record SectionContent(
    * @param text its printed words
    * @param markup its depth, type, attributes, marks, pictures and link targets
    * @param targets the nodes that it refers to, and those from which it takes words
+   * @param formatFourText {@code text} with its own scripts separated as in format 4. A reader sees
+   *     those raised or lowered, so both texts name the same content.
    */
-  public record Line(Id node, String text, String markup, List<Id> targets) {
+  public record Line(Id node, String text, String markup, List<Id> targets, String formatFourText) {
     private static final String SUBSECTION = "subsection ";
     private static final String GRID = "grid ";
+
+    public Line(Id node, String text, String markup, List<Id> targets) {
+      this(node, text, markup, targets, text);
+    }
 
     static Line forSubsection(Id node, int depth) {
       return new Line(node, "", SUBSECTION + node + " " + depth, List.of());
@@ -99,20 +105,32 @@ public record SectionContent(
 
   /** Returns the hash that an approval names. docs/approvals.md specifies it. */
   public static String hashLines(List<Line> lines) {
-    return hashLines(lines, Line::getHashedMarkup);
+    return hashLines(lines, Line::text, Line::getHashedMarkup);
   }
 
-  private static String hashLines(List<Line> lines, Function<Line, String> markup) {
+  private static String hashLines(
+      List<Line> lines, Function<Line, String> text, Function<Line, String> markup) {
     return HASH_VERSION
         + hashStrings(
-            lines.stream().flatMap(line -> Stream.of(line.text, markup.apply(line))).toList());
+            lines.stream()
+                .flatMap(line -> Stream.of(text.apply(line), markup.apply(line)))
+                .toList());
   }
 
   /** Returns the hashes by which a decision can name {@code lines}. Format 4 hashed all markup. */
   public static List<String> listHashes(List<Line> lines) {
-    return lines.stream().allMatch(line -> line.getHashedMarkup().equals(line.markup))
+    return lines.stream()
+            .allMatch(
+                line ->
+                    line.getHashedMarkup().equals(line.markup)
+                        && line.text.equals(line.formatFourText))
         ? List.of(hashLines(lines))
-        : List.of(hashLines(lines), hashLines(lines, Line::markup));
+        : Stream.of(
+                hashLines(lines),
+                hashLines(lines, Line::formatFourText, Line::getHashedMarkup),
+                hashLines(lines, Line::formatFourText, Line::markup))
+            .distinct()
+            .toList();
   }
 
   /** Returns the SHA-256 of {@code strings}, each as a varint length and UTF-8, in Base64url. */

@@ -318,7 +318,13 @@ public final class SectionReader {
           addEnclosingConditions(next);
         }
         getGoverningLines(next)
-            .add(new Line(node.id(), line.text(), "inherited " + line.markup(), line.targets()));
+            .add(
+                new Line(
+                    node.id(),
+                    line.text(),
+                    "inherited " + line.markup(),
+                    line.targets(),
+                    line.formatFourText()));
       }
       if (node.state() != NodeState.LIVE) {
         markIncomplete(next, node.id(), line.text());

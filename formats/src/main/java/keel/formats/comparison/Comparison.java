@@ -64,8 +64,9 @@ public final class Comparison {
   }
 
   /**
-   * Makes later walks report the nodes that print something else although their text is unchanged.
-   * A comparison of the whole manual lists the sources of those changes instead.
+   * Makes later walks report the nodes that print something else although their text is unchanged,
+   * and the changed warnings outside the subtree that govern it. A comparison of the whole manual
+   * lists the sources of those changes instead.
    */
   public void includeDerivedChanges(Presenter baseline, Presenter presenter) {
     printedDifferences =
@@ -134,6 +135,9 @@ public final class Comparison {
         if (former != null) {
           listResolvedConflicts(node).forEach(this::reportChange);
           if (printedDifferences != null) {
+            if (node.id().equals(root)) {
+              printedDifferences.listGoverningChanges(former, node).forEach(this::reportChange);
+            }
             printedDifferences.findDerivedChange(former, node).ifPresent(this::reportChange);
           }
         }

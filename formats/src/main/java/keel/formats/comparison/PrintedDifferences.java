@@ -9,14 +9,18 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import keel.core.Change;
 import keel.core.Id;
 import keel.core.NodeView;
+import keel.formats.exporter.PrecedingWarnings;
+import keel.formats.exporter.PrecedingWarnings.Warning;
 import keel.formats.presentation.Presentation;
 import keel.formats.presentation.PresentedText;
 import keel.formats.presentation.Presenter;
 import keel.formats.xml.Whitespace;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compares what nodes print in two states. That can differ without an edit of the node, through
@@ -59,6 +63,34 @@ final class PrintedDifferences {
             formatNode(before, former),
             formatNode(after, node),
             source == null ? null : source.id()));
+  }
+
+  /** Returns a change for each warning that governs the node otherwise than in the baseline. */
+  List<Change> listGoverningChanges(NodeView former, NodeView node) {
+    Map<Id, Warning> formerWarnings = PrecedingWarnings.listWarnings(before, former);
+    Map<Id, Warning> warnings = PrecedingWarnings.listWarnings(after, node);
+    return Stream.concat(formerWarnings.keySet().stream(), warnings.keySet().stream())
+        .distinct()
+        .map(
+            id ->
+                new Change(
+                    id,
+                    Change.Kind.DERIVED,
+                    null,
+                    formatWarning(id, formerWarnings.get(id)),
+                    formatWarning(id, warnings.get(id)),
+                    null))
+        .filter(change -> !change.before().equals(change.after()))
+        .toList();
+  }
+
+  private static String formatWarning(Id id, @Nullable Warning warning) {
+    return warning == null
+        ? ""
+        : warning.presenter().formatSubtree(warning.presenter().tree.getNode(id))
+            + warning.listConditionNotices(id).stream()
+                .map(notice -> " [" + notice.text() + "]")
+                .collect(Collectors.joining());
   }
 
   private static String formatNode(Presenter presenter, NodeView node) {

@@ -134,7 +134,11 @@ final class ContentRepair {
   }
 
   private List<XmlNode> placeChildren() {
-    pending.addAll(element.getChildren());
+    // Outside a step each group becomes an ol, which would start at 1 again.
+    pending.addAll(
+        element.name.matches("li|substep")
+            ? Translator.groupSubsteps(element.getChildren())
+            : element.getChildren());
     moveTitleForward();
     renameItems();
     renameLateDescription();

@@ -135,13 +135,14 @@ final class ElementFactory {
         .listIncompleteAncestors(index.ancestors.getFirst())
         .forEach(text -> appendNotice(text, parent, siblings));
     index.precedingWarnings.forEach(
-        (warning, warningPresenter) -> {
+        (id, warning) -> {
+          Presenter warningPresenter = warning.presenter();
           appendNode(
-              tree.getNode(warning),
+              tree.getNode(id),
               parent,
               new Context(null, warningPresenter.equals(presenter) ? 0 : 1, 0, warningPresenter),
               siblings);
-          siblings.addAll(presented.createNotices(index.getWarningNotices(warning), parent.scope));
+          siblings.addAll(presented.createNotices(warning.listConditionNotices(id), parent.scope));
         });
   }
 
@@ -199,6 +200,7 @@ final class ElementFactory {
             });
     HullFilter filter = context.presenter.hullFilter;
     warnings.addAll(hullNumbers.createPlaceholders(node, parent.scope));
+    warnings.addAll(hullNumbers.createStepPlaceholders(node, parent.scope));
     if (!filter.needsNotice(node)) {
       siblings.addAll(warnings);
       return;

@@ -1,7 +1,10 @@
 package keel.formats.exporter;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import keel.core.Id;
 import keel.core.NodeView;
 import keel.formats.presentation.Presenter;
 import keel.formats.presentation.Role;
@@ -55,19 +58,36 @@ final class HullNumbers {
     if (index.vocabulary != Vocabulary.DITA && index.vocabulary != Vocabulary.S1000D) {
       return placeholders;
     }
-    index.document.walkSubtree(
-        excluded.id(),
-        (node, _) -> {
-          boolean isSection = presenter.tree.isSection(node);
-          if (!isSection && !node.type().matches("example|fig|figure|table")) {
-            return true;
-          } else if (!presenter.numberNode(node).path().isEmpty()) {
-            placeholders.add(
-                isSection ? createSection(node, scope) : createCaptionedBlock(node, scope));
-          }
-          return false;
-        });
+    Map<Id, XmlNode> parts = new HashMap<>();
+    for (NodeView node : presenter.listCountedBlocks(excluded)) {
+      if (presenter.tree.isSection(node)) {
+        XmlNode section = createSection(node, scope);
+        XmlNode part = parts.get(node.parent());
+        if (part != null) {
+          part.insertChildren(Integer.MAX_VALUE, List.of(section));
+        } else {
+          placeholders.add(section);
+          parts.put(node.id(), section);
+        }
+      } else if (node.type().matches("example|fig|figure|table")) {
+        placeholders.add(createCaptionedBlock(node, scope));
+      }
+    }
     return placeholders;
+  }
+
+  /** Returns a group with a notice for each step of {@code excluded} that later steps count. */
+  List<XmlNode> createStepPlaceholders(NodeView excluded, String scope) {
+    List<XmlNode> steps = new ArrayList<>();
+    for (NodeView item : presenter.listContinuedItems(excluded)) {
+      for (int count = presenter.countItems(item); count > 0; count--) {
+        XmlNode notice = XmlNode.createText(presenter.hullFilter.formatNotice());
+        steps.add(
+            presented.createElement(
+                "step", List.of(presented.createElement("para", List.of(notice), scope)), scope));
+      }
+    }
+    return steps.isEmpty() ? steps : List.of(presented.createElement("substeps", steps, scope));
   }
 
   private XmlNode createSection(NodeView section, String scope) {

@@ -23,7 +23,6 @@ import keel.formats.json.Json;
 import keel.formats.presentation.Link;
 import keel.formats.presentation.ManualTree;
 import keel.formats.presentation.Origin;
-import keel.formats.presentation.Presentation;
 import keel.formats.presentation.PresentedText;
 import keel.formats.presentation.Presenter;
 import keel.formats.presentation.Role;
@@ -58,10 +57,7 @@ public final class ManualIndex {
    * The subtrees that are exported before the exported node, each with the presenter for its key
    * scope. They are indexed like it.
    */
-  public final Map<Id, Presenter> precedingWarnings = new LinkedHashMap<>();
-
-  /** For each of the {@link #precedingWarnings}, the conditions of the omitted nodes around it. */
-  private final Map<Id, List<Presentation.Notice>> warningNotices = new HashMap<>();
+  public final Map<Id, PrecedingWarnings.Warning> precedingWarnings = new LinkedHashMap<>();
 
   /** That of the nearest imported file around the exported node, else DocBook 5. */
   public final Vocabulary vocabulary;
@@ -184,8 +180,7 @@ public final class ManualIndex {
     PrecedingWarnings.listWarnings(presenter, ancestors.getFirst())
         .forEach(
             (id, warning) -> {
-              precedingWarnings.put(id, warning.presenter());
-              warningNotices.put(id, warning.listConditionNotices(id));
+              precedingWarnings.put(id, warning);
               document.walkSubtree(id, (node, _) -> indexNode(node));
             });
   }
@@ -246,10 +241,6 @@ public final class ManualIndex {
       }
     }
     return notes;
-  }
-
-  public List<Presentation.Notice> getWarningNotices(Id warning) {
-    return warningNotices.getOrDefault(warning, List.of());
   }
 
   public List<Conflict> getConflicts(Id node) {

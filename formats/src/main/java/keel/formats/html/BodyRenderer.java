@@ -16,6 +16,7 @@ import keel.core.NodeState;
 import keel.core.NodeView;
 import keel.core.table.Grid;
 import keel.formats.comparison.ChangeBars;
+import keel.formats.comparison.WarningChanges;
 import keel.formats.exporter.PrecedingWarnings;
 import keel.formats.exporter.TableGrids;
 import keel.formats.json.Json;
@@ -134,6 +135,49 @@ public final class BodyRenderer {
     for (Presentation.Notice notice : notices) {
       texts.writeElement("p", "note", notice.text());
     }
+  }
+
+  /** Renders the conditions of the ancestors of {@code root}, with their changes. */
+  public void renderInheritedNotices(NodeView root) throws IOException {
+    List<String> notices =
+        presenter.listInheritedNotices(root).stream().map(Presentation.Notice::text).toList();
+    List<String> former =
+        Objects.requireNonNullElse(page.getChangeBars().findInheritedNotices(root.id()), notices);
+    for (String notice : notices) {
+      texts.writeElement("p", former.contains(notice) ? "note" : "note changed", notice);
+    }
+    for (String notice : former) {
+      texts.writeElement(
+          "p", "removed", notices.contains(notice) ? "" : "[No longer applies: " + notice + "]");
+    }
+  }
+
+  /** Renders {@code warnings} from outside the page's subtree, with their conditions. */
+  public void renderWarnings(Map<Id, PrecedingWarnings.Warning> warnings, WarningChanges changes)
+      throws IOException {
+    runTasks(planWarnings(warnings, changes, 2, 0));
+  }
+
+  private List<Task> planWarnings(
+      Map<Id, PrecedingWarnings.Warning> warnings,
+      WarningChanges changes,
+      int level,
+      int reuseDepth) {
+    List<Task> next = new ArrayList<>();
+    warnings.forEach(
+        (id, warning) -> {
+          Context inner = new Context("div", level, reuseDepth, Table.NONE, warning.presenter());
+          next.add(
+              () -> {
+                if (changes.addedIds().contains(id) && !page.getChangeBars().isAdded(id)) {
+                  openElement("div", "class", "added");
+                }
+                tasks.push(() -> renderNotices(warning.listConditionNotices(id)));
+                renderNode(tree.getNode(id), inner);
+              });
+        });
+    next.add(() -> renderLines("removed", changes.removalNotices()));
+    return next;
   }
 
   /** Renders each of {@code lines} as a paragraph of {@code className}. */
@@ -278,7 +322,12 @@ public final class BodyRenderer {
     boolean hasNotice =
         context.presenter.hullFilter.needsNotice(node)
             || (!change.isEmpty() && !page.getChangeBars().isAdded(node.id()));
-    if (!hasNotice && warnings.isEmpty()) {
+    // A content reference has the bar for all that it reuses, and an added node for its subtree.
+    WarningChanges changes =
+        context.reuseDepth > 0 || page.getChangeBars().isAdded(node.id())
+            ? WarningChanges.NONE
+            : page.getChangeBars().compareRetainedWarnings(node.id(), warnings, presenter);
+    if (!hasNotice && warnings.isEmpty() && changes.removalNotices().isEmpty()) {
       return;
     }
     openCellIfInTable(context.parentTag);
@@ -291,16 +340,7 @@ public final class BodyRenderer {
     }
     texts.writeElement(
         "p", "excluded", hasNotice ? context.presenter.hullFilter.formatNotice() : "");
-    List<Task> next = new ArrayList<>();
-    warnings.forEach(
-        (id, warning) -> {
-          Context inner =
-              new Context(
-                  "div", context.level, context.reuseDepth, Table.NONE, warning.presenter());
-          next.add(() -> renderNode(tree.getNode(id), inner));
-          next.add(() -> renderNotices(warning.listConditionNotices(id)));
-        });
-    pushTasks(next);
+    pushTasks(planWarnings(warnings, changes, context.level, context.reuseDepth));
   }
 
   private void renderReused(NodeView reference, NodeView source, Context context)

@@ -2,12 +2,12 @@ package keel.formats.html;
 
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import keel.core.Id;
 import keel.core.NodeView;
 import keel.formats.comparison.ChangeBars;
+import keel.formats.comparison.WarningChanges;
 import keel.formats.exporter.ManualIndex;
 import keel.formats.presentation.ManualTree;
 import keel.formats.presentation.Presenter;
@@ -46,14 +46,14 @@ public class IndexedPage implements BodyRenderer.Page {
   public final void renderBody(XmlHandler output) throws IOException {
     BodyRenderer renderer = new BodyRenderer(presenter, this, output, index.getMaxReusedCount());
     renderer.renderLines("alert", index.listIncompleteAncestors(root));
-    renderer.renderNotices(presenter.listInheritedNotices(root));
-    if (tree.isSection(root) && !index.precedingWarnings.isEmpty()) {
+    renderer.renderInheritedNotices(root);
+    WarningChanges changes =
+        changeBars.compareGoverningWarnings(root.id(), index.precedingWarnings, presenter);
+    if (tree.isSection(root)
+        && !(index.precedingWarnings.isEmpty() && changes.removalNotices().isEmpty())) {
       renderer.renderLines("version", List.of("From the enclosing sections:"));
     }
-    for (Map.Entry<Id, Presenter> warning : index.precedingWarnings.entrySet()) {
-      renderer.renderExcerpt(warning.getKey(), warning.getValue());
-      renderer.renderNotices(index.getWarningNotices(warning.getKey()));
-    }
+    renderer.renderWarnings(index.precedingWarnings, changes);
     renderer.renderSubtree(root.id());
   }
 

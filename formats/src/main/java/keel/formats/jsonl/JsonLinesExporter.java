@@ -46,7 +46,7 @@ public final class JsonLinesExporter {
           (node, conflicts) -> {
             NodeView line = subset == null ? node : subset.filterNode(node);
             if (line != null) {
-              boolean isPlaceholder = !line.text().equals(node.text());
+              boolean isPlaceholder = subset != null && subset.isPlaceholder(node);
               writeLine(
                   json,
                   node.id().equals(root) ? removeParent(line) : line,

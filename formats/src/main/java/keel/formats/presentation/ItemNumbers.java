@@ -143,7 +143,16 @@ final class ItemNumbers {
     return ordinals;
   }
 
-  private Ordinals countItems(NodeView list, int start) {
+  List<Id> listContinuedItems(NodeView group) {
+    List<Id> items = holdsSubsteps(group) ? listItems(group) : List.of();
+    return items.isEmpty()
+            || items.contains(
+                listItems(tree.getNode(Objects.requireNonNull(group.parent()))).getLast())
+        ? List.of()
+        : items;
+  }
+
+  private List<Id> listItems(NodeView list) {
     List<Id> items = new ArrayList<>();
     tree.walkTypes(
         list.id(),
@@ -154,9 +163,13 @@ final class ItemNumbers {
           }
           return role == Role.STEPS && holdsSubsteps(tree.getNode(id));
         });
+    return items;
+  }
+
+  private Ordinals countItems(NodeView list, int start) {
     Map<Id, Integer> ordinals = new HashMap<>();
     int next = start;
-    for (Id item : items) {
+    for (Id item : listItems(list)) {
       next =
           list.type().equals("orderedlist")
               ? parseNumber(tree.getNode(item), "override", next)

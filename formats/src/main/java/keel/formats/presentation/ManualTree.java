@@ -244,6 +244,11 @@ public final class ManualTree {
         && !isReferencedTopic(node);
   }
 
+  /** Returns whether {@code node} needs no attribute to be a section. */
+  public static boolean hasSectionType(NodeView node) {
+    return Profile.SECTIONS.contains(node.type());
+  }
+
   /** Returns whether a child of {@code parent} is a section by its {@code type} alone. */
   public boolean isSectionType(NodeView parent, String type) {
     return Profile.SECTIONS.contains(type) && !isDita(parent);

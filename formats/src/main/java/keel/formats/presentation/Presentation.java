@@ -82,6 +82,21 @@ public record Presentation(
             reusedNode);
   }
 
+  /** Returns this with texts that separate scripts as format 4 did. */
+  public Presentation useFormatFourScripts() {
+    return new Presentation(
+        role,
+        style,
+        heading,
+        number,
+        labelNode,
+        title.useFormatFourScripts(),
+        notices,
+        text.useFormatFourScripts(),
+        generated,
+        reusedNode);
+  }
+
   /** Returns the printed text with the generated words. */
   public String formatText() {
     return Whitespace.normalizeText(generated.before + text.formatPrinted() + generated.after);

@@ -15,8 +15,9 @@ import org.jspecify.annotations.Nullable;
  * can show the additions without changing any position.
  *
  * @param spans one for each mark, in the order of the marks
+ * @param predatesFormatFive whether its plain text separates only an exponent between two digits
  */
-public record PresentedText(String source, List<Span> spans) {
+public record PresentedText(String source, List<Span> spans, boolean predatesFormatFive) {
   /** The style of a span that is not printed. */
   public static final String UNPRINTED_STYLE = "unprinted";
 
@@ -70,7 +71,7 @@ public record PresentedText(String source, List<Span> spans) {
   record Boundary(int offset, int index, boolean isStart) {}
 
   static PresentedText fromString(String text) {
-    return new PresentedText(text, List.of());
+    return new PresentedText(text, List.of(), false);
   }
 
   public boolean isEmpty() {
@@ -83,14 +84,14 @@ public record PresentedText(String source, List<Span> spans) {
       return source;
     }
     StringBuilder printed = new StringBuilder();
-    visitText((text, _) -> printed.append(text), false, false);
+    visitPlainText((text, _) -> printed.append(text), false);
     return printed.toString();
   }
 
   /** Returns the text with its unprinted ranges, and then its notes. */
   public String formatAll() {
     StringBuilder all = new StringBuilder();
-    visitText((text, _) -> all.append(text), true, false);
+    visitPlainText((text, _) -> all.append(text), true);
     for (Span span : spans) {
       if (span.note != null) {
         all.append(' ').append(span.note.formatAll());
@@ -120,7 +121,7 @@ public record PresentedText(String source, List<Span> spans) {
   /** Returns what turns {@code label}, the plain text of this title, into the printed title. */
   public List<Insertion> listInsertions(String label) {
     Map<Integer, String> insertions = new TreeMap<>();
-    visitPrinted(
+    visitPlainText(
         new Visitor() {
           private int offset;
 
@@ -135,10 +136,34 @@ public record PresentedText(String source, List<Span> spans) {
               }
             }
           }
-        });
+        },
+        false);
     return insertions.entrySet().stream()
         .map(entry -> new Insertion(entry.getKey(), entry.getValue()))
         .toList();
+  }
+
+  /** Returns this text, whose notes also separate scripts as format 4 did. */
+  public PresentedText useFormatFourScripts() {
+    return new PresentedText(
+        source,
+        spans.stream()
+            .map(
+                span ->
+                    new Span(
+                        span.from,
+                        span.to,
+                        span.style,
+                        span.generated,
+                        span.content == null ? null : span.content.useFormatFourScripts(),
+                        span.note == null ? null : span.note.useFormatFourScripts()))
+            .toList(),
+        true);
+  }
+
+  /** Returns this text after the generated {@code prefix}. */
+  PresentedText prependGenerated(String prefix) {
+    return fromString("").appendGenerated(prefix).appendGenerated(this);
   }
 
   /** Returns this text followed by the generated {@code suffix}. */
@@ -152,7 +177,10 @@ public record PresentedText(String source, List<Span> spans) {
     all.add(
         new Span(
             source.length(), source.length() + 1, "", Presentation.Generated.NONE, suffix, null));
-    return suffix.isEmpty() ? this : new PresentedText(source + Mark.OBJECT_CHARACTER, all);
+    return suffix.isEmpty()
+        ? this
+        : new PresentedText(
+            source + Mark.OBJECT_CHARACTER, all, predatesFormatFive || suffix.predatesFormatFive);
   }
 
   /**
@@ -181,6 +209,11 @@ public record PresentedText(String source, List<Span> spans) {
     return span.style.equals("superscript")
         && span.from > 0
         && EXPONENT_START.matcher(source).region(span.from - 1, span.to).lookingAt();
+  }
+
+  private void visitPlainText(Visitor visitor, boolean includesUnprinted) {
+    visitText(
+        predatesFormatFive ? visitor : new ScriptSeparator(visitor), includesUnprinted, false);
   }
 
   private void visitText(Visitor visitor, boolean includesUnprinted, boolean isGenerated) {

@@ -426,11 +426,16 @@ public final class Presenter {
   }
 
   /** Returns the printed titles and texts of {@code root} and its descendants, as one line. */
-  String formatSubtree(NodeView root) {
+  public String formatSubtree(NodeView root) {
+    record OpenNode(Id id, String closingWords) {}
     StringBuilder text = new StringBuilder();
+    Deque<OpenNode> openNodes = new ArrayDeque<>();
     tree.walkNodes(
         root,
         node -> {
+          while (!openNodes.isEmpty() && !openNodes.getFirst().id.equals(node.parent())) {
+            text.append(openNodes.pop().closingWords);
+          }
           // An identifier in a repository repeats the code in the reference to it.
           if (!node.id().equals(root.id())
               && (!isPrintedContent(node) || node.type().endsWith("Ident"))) {
@@ -439,7 +444,15 @@ public final class Presenter {
           Presentation presentation = presentNode(node);
           text.append(' ').append(presentation.title().formatPrinted());
           presentation.notices().forEach(notice -> text.append(" [" + notice.text() + "]"));
-          text.append(' ').append(presentation.formatText());
+          Presentation.Generated words = presentation.generated();
+          boolean enclosesChildren =
+              !words.before().isEmpty()
+                  && !words.after().isEmpty()
+                  && node.text().isEmpty()
+                  && !tree.getChildren(node).isEmpty()
+                  && !tree.predatesFormatFive();
+          openNodes.push(new OpenNode(node.id(), enclosesChildren ? words.after() : ""));
+          text.append(' ').append(enclosesChildren ? words.before() : presentation.formatText());
           for (PresentedText.Span footnote : presentation.text().listFootnotes()) {
             text.append(
                 " (" + Objects.requireNonNull(footnote.note()).formatPrinted().strip() + ")");
@@ -447,6 +460,7 @@ public final class Presenter {
           text.append(' ').append(formatReusedNodes(node));
           return true;
         });
+    openNodes.forEach(node -> text.append(node.closingWords));
     return Whitespace.normalizeText(text.toString());
   }
 
@@ -593,7 +607,21 @@ public final class Presenter {
     return items.findContinuedOrdinal(item);
   }
 
-  private int countItems(NodeView item) {
+  /** Returns the items of {@code group} if later items outside it count on from them. */
+  public List<NodeView> listContinuedItems(NodeView group) {
+    return items.listContinuedItems(group).stream().map(tree::getNode).toList();
+  }
+
+  /**
+   * Returns the sections and captioned blocks in the subtree of {@code root} that count with those
+   * outside it.
+   */
+  public List<NodeView> listCountedBlocks(NodeView root) {
+    return sections.listCountedBlocks(root);
+  }
+
+  /** Returns how many items {@code item} stands for. */
+  public int countItems(NodeView item) {
     return 1
         + (int)
             listFurtherReusedNodes(item).stream()
@@ -666,6 +694,9 @@ public final class Presenter {
     } else if (mayGenerateText(node)) {
       words = references.generateWords(items.locateMember(element), isContainer);
     }
+    if (isContainer && isNestedExpression(node)) {
+      words = words.replaceWords("(" + words.before().stripLeading(), words.after() + ")");
+    }
     if (tree.moduleEdits.isOutdatedStatus(node)) {
       String notice =
           node.type().equals("issueInfo")
@@ -677,6 +708,14 @@ public final class Presenter {
     String after = Whitespace.collapseRuns(words.after()).stripTrailing();
     return words.replaceWords(
         before, element.isEmpty() && before.endsWith(" ") ? after.stripLeading() : after);
+  }
+
+  /** Returns whether {@code node} is an operand of S1000D's applicability that has operands. */
+  private boolean isNestedExpression(NodeView node) {
+    return node.type().equals("evaluate")
+        && node.parent() != null
+        && tree.getType(node.parent()).equals("evaluate")
+        && !tree.predatesFormatFive();
   }
 
   /** DITA discards the text of a content reference itself, which an author may yet have typed. */

@@ -14,6 +14,7 @@ import keel.core.Id;
 import keel.core.Mark;
 import keel.core.NodeState;
 import keel.core.NodeView;
+import keel.formats.xml.Conditions;
 import keel.formats.xml.DitaReferences;
 import keel.formats.xml.ModuleCodes;
 import keel.formats.xml.PictureReferences;
@@ -325,7 +326,10 @@ public final class ReferencePresenter {
       boolean isMissing =
           link != null && link.isBroken() && keyText.isEmpty() && namesMissingTarget(element);
       return createWords(
-          isMissing ? " [missing target] " : keyText + describeExclusion(target), link);
+          isMissing
+              ? " [missing target] "
+              : keyText + describeDeletion(element, target) + describeExclusion(target),
+          link);
     }
     Targets.Target endTerm =
         element.attributes().containsKey("endterm")
@@ -345,7 +349,24 @@ public final class ReferencePresenter {
     } else if (target != null && endTerm == null) {
       text += describeFootnoteSection(element, target);
     }
+    text += text.startsWith("[deleted") ? "" : describeDeletion(element, target);
     return createWords((isBranch ? " Go to " + text : text) + describeExclusion(target), link);
+  }
+
+  /** Returns a flag if a revision marks {@code target} as deleted, but not {@code reference}. */
+  private String describeDeletion(Markup reference, Targets.@Nullable Target target) {
+    return target != null
+            && !tree.predatesFormatFive()
+            && isFlaggedAsDeleted(target.node())
+            && !isFlaggedAsDeleted(reference.holder())
+        ? " [deleted]"
+        : "";
+  }
+
+  private boolean isFlaggedAsDeleted(NodeView node) {
+    return tree.listPath(node).stream()
+        .flatMap(step -> step.attributes().entrySet().stream())
+        .anyMatch(entry -> Conditions.isDeletionFlag(entry.getKey(), entry.getValue()));
   }
 
   /** A key that is no link stands for the title of its topic, or for a glossary's abbreviation. */
@@ -458,7 +479,7 @@ public final class ReferencePresenter {
   }
 
   /** Returns the text that the definition of the key of {@code reference} gives it, or "". */
-  private String formatKeyText(Markup reference) {
+  String formatKeyText(Markup reference) {
     for (NodeView definition : targets.listKeyDefinitions(reference, "keyref")) {
       String text = formatDefinedText(definition);
       if (!text.isEmpty()) {

@@ -128,6 +128,30 @@ final class SectionNumbers {
     return matches;
   }
 
+  /**
+   * Chapters count through a part, and captions through an unnumbered subsection, whose sections
+   * have no number.
+   */
+  List<NodeView> listCountedBlocks(NodeView root) {
+    List<NodeView> blocks = new ArrayList<>();
+    tree.walkNodes(
+        root,
+        node -> {
+          if (tree.isSection(node)) {
+            if (!numberSection(node).isEmpty()) {
+              blocks.add(node);
+            }
+            return !countsCaptions(node) || (node.type().equals("part") && isTopLevel(node));
+          }
+          String word = Profile.CAPTION_WORDS.get(node.type());
+          if (word != null && !numberCaption(node, word).isEmpty()) {
+            blocks.add(node);
+          }
+          return Role.fromType(node.type()) != Role.TABLE;
+        });
+    return blocks;
+  }
+
   private Numeral computeNumeral(NodeView section, @Nullable NodeView owner, String ownerPath) {
     boolean isTopLevel = owner == null || owner.parent() == null;
     String sequence = selectSequence(section.type(), isTopLevel);

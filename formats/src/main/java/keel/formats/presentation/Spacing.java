@@ -110,7 +110,9 @@ final class Spacing {
     }
     passText(text.source().substring(last.offset()));
     return new PresentedText(
-        text.source(), IntStream.range(0, marks.size()).mapToObj(this::createSpan).toList());
+        text.source(),
+        IntStream.range(0, marks.size()).mapToObj(this::createSpan).toList(),
+        predatesFormatFive);
   }
 
   private void startElement(int index, int previousIndex, Mark parent) {

@@ -49,7 +49,7 @@ final class TextPresenter {
               : presentRange(parent.holder(), mark, content, vocabulary));
     }
     return new Spacing(
-            new PresentedText(content.text(), spans),
+            new PresentedText(content.text(), spans, tree.predatesFormatFive()),
             content.marks(),
             vocabulary,
             tree.predatesFormatFive())
@@ -134,6 +134,8 @@ final class TextPresenter {
     } else if (Profile.FOOTNOTES.contains(mark.type())) {
       content =
           ReferencePresenter.isReuse(element) ? references.presentReusedText(element) : content;
+      String conditions = formatConditions(element);
+      content = conditions.isEmpty() ? content : content.prependGenerated(conditions + " ");
       if (number.isEmpty()) { // It is within another object, or reused.
         generated = generated.replaceWords(" (", ")");
       } else {
@@ -145,7 +147,7 @@ final class TextPresenter {
       content = references.presentReusedText(element);
       generated = generateReuseWords(element);
     } else if (!number.isEmpty()) {
-      content = PresentedText.fromString(number);
+      content = PresentedText.fromString((number + " " + formatConditions(element)).strip());
     } else {
       generated = generateWords(element);
       if (element.isEmpty()) {
@@ -161,6 +163,22 @@ final class TextPresenter {
       }
     }
     return new PresentedText.Span(mark.from(), mark.to(), style, generated, content, note);
+  }
+
+  /** Returns the conditions, deletion flag and notices of an object that prints a number. */
+  private String formatConditions(Markup element) {
+    if (tree.predatesFormatFive()) {
+      return "";
+    }
+    Map<String, String> attributes = new TreeMap<>(element.attributes());
+    attributes.values().removeIf("-dita-use-conref-target"::equals);
+    return (Wording.formatApplicability(attributes) + formatNotices(element)).strip();
+  }
+
+  private String formatNotices(Markup element) {
+    StringBuilder notices = new StringBuilder();
+    references.listNotices(element).forEach(notice -> notices.append(" [" + notice.text() + "] "));
+    return notices.toString();
   }
 
   /** Tools name a break in the target or, as in Arbortext's {@code Pub _newline}, in the data. */
@@ -201,8 +219,7 @@ final class TextPresenter {
     if (element.type().equals("desc") && !element.isEmpty()) {
       generated = generated.replaceWords(" (" + generated.before(), generated.after() + ") ");
     }
-    StringBuilder notices = new StringBuilder();
-    references.listNotices(element).forEach(notice -> notices.append(" [" + notice.text() + "] "));
+    String notices = formatNotices(element);
     // The blocks in an object, such as a footnote, are on one line.
     Role role = Role.fromType(element.type());
     String lead =

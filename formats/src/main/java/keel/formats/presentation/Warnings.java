@@ -9,8 +9,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import keel.core.Id;
+import keel.core.Mark;
 import keel.core.NodeView;
+import keel.formats.xml.Fragments;
+import keel.formats.xml.Reserved;
 import keel.formats.xml.SignalWords;
+import keel.formats.xml.TextRun;
+import keel.formats.xml.Vocabulary;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,27 +101,77 @@ public final class Warnings {
               || hasLevelAttribute(presenter.findSeveritySource(node))
               || hasSignalWord(node.label())
               || hasSignalWord(readEdgeText(node, /* isLast= */ false));
-      case PARAGRAPH, ITEM -> hasSignalWord(node.text()) || hasLevelAttribute(node);
+      case PARAGRAPH, ITEM ->
+          hasSignalWord(node.label()) || hasWarningText(node) || hasLevelAttribute(node);
+      case LISTING, LIST, STEPS, TABLE ->
+          // A title such as "WARNING LAMPS" names the subject.
+          (SignalWords.isWarningLevel(SignalWords.findUnambiguousLevel(node.label()))
+                  || hasWarningText(node))
+              && !endsScope(node);
       case OTHER ->
           hasSignalWord(node.label())
-              || (node.type().matches("bridgehead|div|info|stepsection")
-                  && hasSignalWord(node.text()))
+              || (hasWarningText(node) && !isField(node))
               || (BOX_TYPES.contains(node.type())
                   && (hasLevelAttribute(node) || startsWithSignalWord(node)));
       default -> false;
     };
   }
 
+  private String readText(NodeView node) {
+    return ResolvedText.readText(presenter, node);
+  }
+
+  private boolean hasWarningText(NodeView node) {
+    return hasSignalWord(readText(node))
+        || node.marks().stream().anyMatch(mark -> isWarningFootnote(node, mark));
+  }
+
+  private boolean isWarningFootnote(NodeView holder, Mark mark) {
+    String xml = mark.attributes().getOrDefault(Reserved.OBJECT, "");
+    if (!Profile.FOOTNOTES.contains(mark.type()) || xml.isBlank()) {
+      return false;
+    }
+    TextRun content =
+        TextRun.convertNodes(
+            tree.getOrigin(holder).getVocabularyOrDefault(),
+            Fragments.parseObject(xml, mark.attributes()),
+            false);
+    return hasSignalWord(content.text())
+        || content.marks().stream()
+            .anyMatch(
+                inner ->
+                    SignalWords.isWarningLevel(SignalWords.findWordLevel(inner.type()))
+                        || hasLevelAttribute(inner.attributes()));
+  }
+
+  /** Returns whether the text of {@code node} is a name or a value, such as "WARNING PLATE". */
+  private boolean isField(NodeView node) {
+    if (node.type().matches("bridgehead|div|info|stepsection")) {
+      return false;
+    }
+    String text = readText(node);
+    return Profile.NAMES.contains(node.type())
+        || (node.parent() != null && "line".equals(Profile.STYLES.get(tree.getType(node.parent()))))
+        || (SignalWords.isBareWord(text) && tree.getChildren(node).isEmpty())
+        // S1000D has its sentences in paragraphs, and many names in capitals.
+        || (tree.getOrigin(node).vocabulary() == Vocabulary.S1000D
+            && SignalWords.findUnambiguousLevel(text).isEmpty());
+  }
+
   private boolean startsWithSignalWord(NodeView box) {
     List<Id> children = tree.getChildren(box);
-    return hasSignalWord(box.text())
-        || (!children.isEmpty() && hasSignalWord(tree.getNode(children.getFirst()).text()));
+    return hasSignalWord(readText(box))
+        || (!children.isEmpty() && hasSignalWord(readText(tree.getNode(children.getFirst()))));
   }
 
   private static boolean hasLevelAttribute(NodeView node) {
-    return !node.attributes().isEmpty()
+    return hasLevelAttribute(node.attributes());
+  }
+
+  private static boolean hasLevelAttribute(Map<String, String> attributes) {
+    return !attributes.isEmpty()
         && LEVEL_ATTRIBUTES.stream()
-            .map(name -> node.attributes().getOrDefault(name, ""))
+            .map(name -> attributes.getOrDefault(name, ""))
             .anyMatch(
                 value ->
                     value.equals("restriction")
@@ -132,8 +187,8 @@ public final class Warnings {
   private String readEdgeText(NodeView node, boolean isLast) {
     List<Id> children = tree.getChildren(node);
     return children.isEmpty() || (!isLast && !node.text().isEmpty())
-        ? node.text()
-        : tree.getNode(isLast ? children.getLast() : children.getFirst()).text();
+        ? readText(node)
+        : readText(tree.getNode(isLast ? children.getLast() : children.getFirst()));
   }
 
   /** A bare signal word or a final colon introduces the next block. */
@@ -176,11 +231,16 @@ public final class Warnings {
       }
       isOpen &= isInItem;
       isUnderHeading &= isContinuation;
-      if (isContinuation || (startsWarning(node) && !isTableValue(node))) {
-        isUnderHeading |= !role.isAdmonition() && SignalWords.isBareWord(node.text());
+      NodeView reused =
+          role == Role.PARAGRAPH || role.isAdmonition() ? presenter.findReusedNode(node) : null;
+      NodeView shown = reused == null ? node : reused;
+      if (isContinuation
+          || ((startsWarning(node) || (reused != null && startsWarning(reused)))
+              && !isTableValue(node))) {
+        isUnderHeading |= !role.isAdmonition() && SignalWords.isBareWord(readText(shown));
         isOpen |=
-            introducesNextBlock(node)
-                || (isInItem && SignalWords.isBareWord(readEdgeText(node, /* isLast= */ false)));
+            introducesNextBlock(shown)
+                || (isInItem && SignalWords.isBareWord(readEdgeText(shown, /* isLast= */ false)));
       }
     }
     return continuations;
@@ -221,7 +281,7 @@ public final class Warnings {
         continue;
       }
       List<List<NodeView>> cells = tree.getChildren(row).stream().map(this::listSubtree).toList();
-      List<String> texts = cells.stream().map(Warnings::joinTexts).toList();
+      List<String> texts = cells.stream().map(this::joinTexts).toList();
       boolean isHeadingRow = isHeadingRow(row);
       hasColumnHeadings |=
           isHeadingRow && texts.stream().filter(SignalWords::hasLetter).count() > 1;
@@ -232,7 +292,7 @@ public final class Warnings {
           boolean isEntry = Role.fromType(node.type()) == Role.ENTRY;
           if (isValue) {
             valueNodes.add(node.id());
-          } else if (isEntry ? hasSignalWord(node.text()) : startsWarning(node)) {
+          } else if (isEntry ? hasWarningText(node) : startsWarning(node)) {
             hasWarning = true;
             hasIncompleteWarning |= isEntry || introducesNextBlock(cells.get(index).getLast());
           }
@@ -262,7 +322,7 @@ public final class Warnings {
     return nodes;
   }
 
-  private static String joinTexts(List<NodeView> nodes) {
-    return String.join(" ", nodes.stream().map(NodeView::text).toList()).strip();
+  private String joinTexts(List<NodeView> nodes) {
+    return String.join(" ", nodes.stream().map(this::readText).toList()).strip();
   }
 }

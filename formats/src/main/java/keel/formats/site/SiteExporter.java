@@ -7,14 +7,14 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Function;
 import keel.core.Id;
 import keel.core.NodeView;
 import keel.formats.comparison.ChangeBars;
+import keel.formats.comparison.WarningChanges;
+import keel.formats.exporter.GoverningWarnings;
 import keel.formats.exporter.ManualIndex;
 import keel.formats.exporter.PrecedingWarnings;
 import keel.formats.html.BodyRenderer;
@@ -48,10 +48,7 @@ public final class SiteExporter {
   private final DataScripts scripts;
   private final SearchIndex searchIndex;
 
-  /** For the latest page under each parent node, the warnings that precede it. */
-  private final Map<Id, EnclosingWarnings> warningsByParent = new HashMap<>();
-
-  private record EnclosingWarnings(int childIndex, Map<Id, PrecedingWarnings.Warning> warnings) {}
+  private final GoverningWarnings governingWarnings;
 
   public SiteExporter(
       ManualIndex index,
@@ -63,6 +60,7 @@ public final class SiteExporter {
     this.changeBars = changeBars;
     this.statusFormatter = statusFormatter;
     tree = index.presenter.tree;
+    governingWarnings = new GoverningWarnings(index.presenter);
     plan = new SitePlan(index.document, index.presenter, index.ancestors.getFirst().id());
     archive = new ZipWriter(output);
     pictures = new SitePictures(blobs, archive);
@@ -147,32 +145,16 @@ public final class SiteExporter {
   private void renderContext(NodeView root, BodyRenderer renderer, TextOutput output)
       throws IOException {
     renderer.renderLines("alert", index.listIncompleteAncestors(root));
-    renderer.renderNotices(index.presenter.listInheritedNotices(root));
-    Map<Id, PrecedingWarnings.Warning> warnings = listEnclosingWarnings(root);
-    if (!warnings.isEmpty()) {
+    renderer.renderInheritedNotices(root);
+    Map<Id, PrecedingWarnings.Warning> warnings = governingWarnings.listWarnings(root);
+    WarningChanges changes =
+        changeBars.compareGoverningWarnings(root.id(), warnings, index.presenter);
+    if (!warnings.isEmpty() || !changes.removalNotices().isEmpty()) {
       output.buffer.append(
           "<aside class=\"enclosing\">\n<p class=\"version\">From the enclosing sections:</p>\n");
-      for (Map.Entry<Id, PrecedingWarnings.Warning> warning : warnings.entrySet()) {
-        renderer.renderExcerpt(warning.getKey(), warning.getValue().presenter());
-        renderer.renderNotices(warning.getValue().listConditionNotices(warning.getKey()));
-      }
+      renderer.renderWarnings(warnings, changes);
       output.buffer.append("</aside>\n");
     }
-  }
-
-  /** Adjacent sections have the same warnings, so a long run of them is searched only once. */
-  private Map<Id, PrecedingWarnings.Warning> listEnclosingWarnings(NodeView section) {
-    Id parent = Objects.requireNonNull(section.parent());
-    List<Id> siblings = tree.getChildren(tree.getNode(parent));
-    EnclosingWarnings latest = warningsByParent.get(parent);
-    EnclosingWarnings current =
-        latest != null && siblings.get(latest.childIndex + 1).equals(section.id())
-            ? new EnclosingWarnings(latest.childIndex + 1, latest.warnings)
-            : new EnclosingWarnings(
-                siblings.indexOf(section.id()),
-                PrecedingWarnings.listWarnings(index.presenter, section));
-    warningsByParent.put(parent, current);
-    return current.warnings;
   }
 
   /** Writes {@code NAME.html}, which {@code assets/NAME.js} fills. */

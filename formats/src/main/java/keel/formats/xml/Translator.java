@@ -94,6 +94,10 @@ public final class Translator {
     if (parts.size() < 2) {
       return children;
     }
+    // The condition of one group must not extend to the steps of the others.
+    parts.stream()
+        .filter(part -> part.name.equals("substeps"))
+        .forEach(part -> Conditions.moveToChildren(part, "para"));
     List<XmlNode> result = new ArrayList<>(children);
     List<XmlNode> range =
         result.subList(result.indexOf(parts.getFirst()), result.indexOf(parts.getLast()) + 1);
@@ -107,7 +111,7 @@ public final class Translator {
         group = group.attributes.isEmpty() ? node : group;
         content.addAll(node.pinChildren());
       } else {
-        return children; // A merge would lose an id or a condition.
+        return children; // A merge would lose an id.
       }
     }
     group.setChildren(content);

@@ -82,7 +82,7 @@ public final class ApprovalDifferences {
       }
       if (before == null
           || isMoved
-          || !before.text().equals(after.text())
+          || !(before.text().equals(after.text()) || before.text().equals(after.formatFourText()))
           || !before.getHashedMarkup().equals(after.getHashedMarkup())) {
         changes.add(
             new LineChange(
