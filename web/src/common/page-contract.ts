@@ -117,10 +117,20 @@ export interface Page {
     node: NewNode,
     baseVersion: string,
   ): { id: NodeId; saved: Promise<{ edit: string; id: NodeId } | undefined> };
-  /** Makes an edit that the shell has saved the next step to undo. */
-  addUndoStep(edit: string): void;
-  /** Shows a notice if there is no step to revert. */
-  revertStep(direction: "undo" | "redo"): void;
+  /**
+   * Makes the `edit` that the shell has just requested the next step to undo. Its undo waits for
+   * `edit`, which resolves with undefined if the peer refuses the request.
+   */
+  addUndoStep(edit: Promise<string | undefined>): void;
+  /** Refuses an undo while `command` is the user's last action, and has not requested its edit. */
+  addWaitingCommand(command: Promise<unknown>): void;
+  /**
+   * Shows a notice if there is no step to revert. A caller that has waited for the earlier commands
+   * passes the `changeCount` from before that wait, so that no later typing is reverted.
+   */
+  revertStep(direction: "undo" | "redo", changeCount?: number): void;
+  /** Returns the present selection once the peer has its node. */
+  getSavedCursor(): Promise<Cursor | null>;
   /** Resolves once the peer has answered all changes that are queued now. */
   waitUntilSaved(): Promise<void>;
   /** Increases with each change that the user makes in the text. */

@@ -4,7 +4,9 @@ import type { EditEvent, EditReply, NewNode, NodeId, TextMatch } from "../api/ty
 import {
   SKIPPED_UNDO_NOTICE,
   type Collaborator,
+  type Cursor,
   type Highlight,
+  type Notice,
   type Page,
   type PageHost,
 } from "../common/page-contract";
@@ -37,6 +39,23 @@ import {
 const WAIT_MESSAGES = {
   remoteEdit: "A colleague has changed this text. It appears when you pause.",
   otherTab: "Another tab is typing in this text. Your keys follow its word.",
+};
+
+const WAITING_COMMAND_NOTICE: Notice = {
+  message: "Nothing was undone: your last command still waits for Keel. Undo it once it is done.",
+  tone: "warning",
+  key: "page",
+};
+
+const OUTDATED_UNDO_NOTICE: Notice = {
+  message: "Nothing was undone or redone: you changed the text while that key waited for Keel.",
+  tone: "warning",
+  key: "page",
+};
+
+const TEXT_UNDO_NOTICE: Notice = {
+  message: "That reversed your last change in the text. Ctrl+Y brings it back.",
+  key: "command-undo",
 };
 
 export class SectionPage implements Page {
@@ -125,6 +144,9 @@ export class SectionPage implements Page {
     );
     this.editor.history.onWithdrawal = (intents) =>
       this.clipboard.handleWithdrawal(this.session.model, intents);
+    this.editor.history.onRevert = (direction, actionGroup, group) =>
+      this.clipboard.handleRevert(direction, actionGroup, group);
+    this.editor.history.onRefusal = () => host.showNotice(WAITING_COMMAND_NOTICE);
     this.listenToInput(sheet);
     this.caretOverlay = new CaretOverlay(sheet, this.editor, this.session);
     this.warningList = new InheritedWarningList(sheet);
@@ -172,17 +194,43 @@ export class SectionPage implements Page {
     return this.shellEdits.insertNode(parent, after, node, baseVersion);
   }
 
-  addUndoStep(edit: string): void {
+  addUndoStep(edit: Promise<string | undefined>): void {
     const group = this.editor.beginStep(null);
     this.commandGroups.add(group);
-    this.session.savedEdits.addEdit(group, edit);
     this.showState();
+    void this.session.savedEdits.addPendingEdit(group, edit).then(() => {
+      this.editor.history.dropEmptyStep(group);
+      this.showState();
+    });
   }
 
-  revertStep(direction: "undo" | "redo"): void {
-    if (this.editor.history.hasStep(direction)) return void this.editor.revertStep(direction);
-    const message = `There is nothing to ${direction} since this tab was loaded. The History panel can restore earlier versions.`;
-    this.host.showNotice({ message, key: "no-undo-step" });
+  addWaitingCommand(command: Promise<unknown>): void {
+    this.editor.history.addWaitingCommand(command);
+  }
+
+  revertStep(direction: "undo" | "redo", changeCount?: number): void {
+    const { editor, host } = this;
+    const group = editor.history.getLastActionGroup(direction);
+    if (group === undefined) {
+      const message = `There is nothing to ${direction} since this tab was loaded. The History panel can restore earlier versions.`;
+      return void host.showNotice({ message, key: "no-undo-step" });
+    }
+    const isTextStep = !this.commandGroups.has(group);
+    if (changeCount !== undefined) {
+      if (isTextStep && changeCount !== this.changeCount) {
+        return void host.showNotice(OUTDATED_UNDO_NOTICE);
+      }
+      editor.history.clearWaitingCommands();
+    }
+    editor.revertStep(direction);
+    const isReverted = editor.history.getLastActionGroup(direction) !== group;
+    if (isTextStep && isReverted && direction === "undo") host.showNotice(TEXT_UNDO_NOTICE);
+  }
+
+  async getSavedCursor(): Promise<Cursor | null> {
+    const cursor = this.getCursor();
+    await this.waitUntilSaved();
+    return cursor && isLocalId(cursor.node) ? this.getCursor() : cursor;
   }
 
   async waitUntilSaved(): Promise<void> {
@@ -289,6 +337,8 @@ export class SectionPage implements Page {
     sheet.addEventListener("beforeinput", (event) => {
       if (!event.inputType.startsWith("history")) return;
       event.preventDefault();
+      // The browser has one undo stack for the frame, so a field without entries passes its key on.
+      if (!editor.view.hasFocus()) return;
       editor.revertStep(event.inputType === "historyUndo" ? "undo" : "redo");
     });
     this.scroller.addEventListener("scroll", () => this.moveWindows(), { passive: true });
@@ -346,7 +396,7 @@ export class SectionPage implements Page {
       if (saved[0]?.kind === "undo") this.reportCommandUndo(saved[0], !!reply.skipped?.length);
     }
     this.updateSharing();
-    this.clipboard.handleRead(session.model, saved);
+    this.clipboard.handleRead(session.model, saved, reply?.edit);
     if (this.followedSection === session.model.section) this.followedSection = null;
     this.settleCaret(saved[0]?.kind === "undo");
     this.warningList.showWarnings(session.inheritedWarnings);
@@ -359,7 +409,7 @@ export class SectionPage implements Page {
 
   /** A user who presses Ctrl+Z in the text does not look at the outline or another section. */
   private reportCommandUndo(undo: Extract<Intent, { kind: "undo" }>, isSkipped: boolean): void {
-    if (!this.commandGroups.delete(undo.undoneGroup)) return;
+    if (!this.commandGroups.has(undo.undoneGroup)) return;
     this.commandGroups.add(undo.group);
     if (isSkipped || !this.editor.view.hasFocus()) return;
     const message =
@@ -463,7 +513,6 @@ export class SectionPage implements Page {
   }
 
   private showControls(): void {
-    const { caret, selection } = this.editor;
     this.areControlsOutdated = false;
     this.caretOverlay.drawCarets();
     const banner = this.createBanner();
@@ -472,11 +521,16 @@ export class SectionPage implements Page {
       render(<Toolbar context={this.context} banner={banner} />, this.header);
     }
     this.shownToolbar = toolbar;
-    if (!caret || !selection) return this.host.reportCursor(null);
-    if (isLocalId(caret.node)) return;
+    const cursor = this.getCursor();
+    if (!cursor || !isLocalId(cursor.node)) this.host.reportCursor(cursor);
+  }
+
+  private getCursor(): Cursor | null {
+    const { caret } = this.editor;
+    if (!caret) return null;
     const other = this.editor.getRange()!.find((end) => end.offset !== caret.offset) ?? caret;
     const anchor = isSameField(other, caret) ? other.offset : caret.offset;
-    this.host.reportCursor({ node: getStoredId(caret.node), anchor, head: caret.offset });
+    return { node: getStoredId(caret.node), anchor, head: caret.offset };
   }
 
   private createBanner(): Banner | null {

@@ -96,6 +96,8 @@ function ShortcutList({ title, shortcuts }: { title: string; shortcuts: string[]
 
 function Dialog({ workspace, request }: { workspace: Workspace; request: DialogRequest }) {
   const close = () => workspace.feedback.closeDialog(request);
+  // A request can end after Escape has closed its form, when another dialog is shown.
+  const onDone = () => workspace.feedback.dialogs.value[0] === request && closeModal();
   const nameField = useRef<HTMLInputElement>(null);
   const picked = useRef<NodeLocation | null>(null);
   switch (request.kind) {
@@ -154,13 +156,13 @@ function Dialog({ workspace, request }: { workspace: Workspace; request: DialogR
             request.onClose?.(value);
           }}
         >
-          {request.renderContent(closeModal)}
+          {request.renderContent(onDone)}
         </Modal>
       );
     case "export":
       return (
         <Modal title="Print or export" onClose={close}>
-          <ExportForm workspace={workspace} view={request.view} onDone={closeModal} />
+          <ExportForm workspace={workspace} view={request.view} onDone={onDone} />
         </Modal>
       );
     case "pick":

@@ -34,7 +34,9 @@ export function handleGlobalKey(workspace: Workspace, event: KeyboardEvent): voi
   if (workspace.feedback.dialogs.value.length > 0) return;
   const shortcut = formatShortcut(event);
   const panel = PANELS.find((_, index) => shortcut === `Alt+${(index + 1) % 10}`);
-  const isInReview = (event.target as Element).matches("#review-panel, #review-panel :not(input)");
+  const isInReview = (event.target as Element).matches(
+    "#review-panel, #review-panel :not(input, textarea)",
+  );
   const direction = isInReview ? UNDO_DIRECTIONS.get(shortcut) : undefined;
   if (panel && !workspace.viewer.view.value) workspace.togglePanel(panel.name);
   else if (shortcut === "Ctrl+K") document.getElementById("search-field")!.focus();

@@ -1,6 +1,7 @@
 /** A change acts on what its user saw, however long it waits for the peer or in a dialog. */
 import type { Operation } from "../../src/api/types";
 import { createTextPosition } from "../../src/page/model/anchors";
+import { holdReplies } from "../support/delays";
 import { expect, waitUntilSaved } from "../support/fixtures";
 import { createSection, getRow, indexNodes, openPanel, pressKeys } from "../support/shell";
 import { createLine, test, type OpenSection } from "./open-section";
@@ -338,6 +339,20 @@ test("Delete table keeps a row that was moved into the unloaded part of a long t
   await clickAction(page, "Delete table");
   await page.getByRole("dialog").getByRole("button", { name: "Delete" }).click();
   await expect.poll(async () => (await peer.api.getNode(parent)).state).toBe("retained");
+});
+
+test("a caret key that cancels a waiting Delete table causes a notice", async ({ openSection }) => {
+  const rows = Array.from({ length: 130 }, (_, index) => [`M${index}.`]);
+  const section = await openSection(createParagraph("Top"), createTable(...rows));
+  const { page } = section;
+  const { held, release } = await holdReplies(page, "**/nodes/*/size", "nodeCount");
+  await section.selectText("M0.|");
+  await clickAction(page, "Delete table");
+  await held;
+  await page.keyboard.press("ArrowDown");
+  release();
+  await page.getByRole("dialog").getByRole("button", { name: "Delete" }).click();
+  await expect(page.getByTestId("notices")).toContainText("Nothing was deleted");
 });
 
 for (const op of ["delete", "move"] as const) {

@@ -3,8 +3,9 @@ import type { Page } from "@playwright/test";
 import { copyText, pasteAt } from "../page/open-import";
 import { test } from "../page/open-section";
 import { createParagraph, sendClipboardEvent } from "../page/support";
+import { failRequests } from "../support/delays";
 import { expect, waitUntilSaved } from "../support/fixtures";
-import { createSection } from "../support/shell";
+import { createSection, pressKeys } from "../support/shell";
 
 async function openCommentDialog(page: Page): Promise<void> {
   await page.getByRole("button", { name: "Comments" }).click();
@@ -103,4 +104,54 @@ test("a proposal shows an exponent only where Apply keeps it", async ({ openSect
   await expect
     .poll(async () => (await peer.api.getNode(node)).marks?.map(({ from }) => from))
     .toEqual([7, 34]);
+});
+
+test("a proposal keeps the line breaks of its quote", async ({ openSection }) => {
+  const text = "Limit: 10\n20 s, stage 1";
+  const section = await openSection({ type: "programlisting", text });
+  const { page } = section;
+  await section.selectText(`|${text}`, `${text}|`);
+  await openCommentDialog(page);
+  await page.getByLabel("Propose other words").check();
+  await page.getByLabel("Replacement").focus();
+  await pressKeys(page, "Control+End", "Backspace", "2");
+  await submitComment(page, "It is stage 2.");
+
+  await page.getByRole("button", { name: "Apply" }).click();
+
+  await section.expectExport("programlisting:Limit: 10\n20 s, stage 2");
+});
+
+test("a comment in an unsaved paragraph is about that paragraph", async ({ openSection }) => {
+  const section = await openSection(createParagraph("Drain.Flush."));
+  const { page } = section;
+  await section.selectText("Drain.|Flush.");
+  const { failed, release } = await failRequests(page, "**/api/v1/edits");
+  await page.keyboard.press("Enter");
+  await failed;
+
+  await openCommentDialog(page);
+  release();
+
+  await expect(page.getByRole("dialog").getByRole("blockquote")).toHaveText("Flush.");
+});
+
+test("the request of a closed form closes no other dialog, and reports its failure", async ({
+  openSection,
+}) => {
+  const { page } = await openSection(createParagraph("Drain."));
+  await page.keyboard.press("Alt+9");
+  const { release } = await failRequests(page, "**/nodes/*/comments");
+  for (const text of ["Why?", "x".repeat(10_001)]) {
+    await page.getByRole("button", { name: "Comment on the selection" }).click();
+    await submitComment(page, text);
+    await page.keyboard.press("Escape");
+  }
+  await page.getByRole("button", { name: "Keyboard shortcuts" }).click();
+
+  release();
+
+  await expect(page.getByTestId("notices")).toContainText("“Add comment” failed.");
+  await waitUntilSaved(page);
+  await expect(page.getByRole("dialog", { name: "Keyboard shortcuts" })).toBeVisible();
 });

@@ -43,3 +43,15 @@ export async function holdReplies(page: Page, url: string, text: string) {
   await page.route(url, (route) => forwardReply(route).catch(() => {}));
   return { held, release };
 }
+
+/** Fails the requests to `url` as a stopped peer does, until `release` is called. `failed` resolves with the first. */
+export async function failRequests(target: Page | BrowserContext, url: string) {
+  let [isReleased, reportFailure] = [false, () => {}];
+  const failed = new Promise<void>((resolve) => (reportFailure = resolve));
+  await target.route(url, (route) => {
+    if (isReleased) return route.fallback();
+    reportFailure();
+    return route.abort();
+  });
+  return { failed, release: () => void (isReleased = true) };
+}

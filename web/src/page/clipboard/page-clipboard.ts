@@ -1,11 +1,18 @@
 /** Connects the browser's clipboard to the commands, and remembers the latest cut. */
 import { createRandomKey } from "../../api/client";
 import type { EditEvent, NodeId } from "../../api/types";
-import { isOnPage, listPath, type PageModel, type PageNode } from "../model/page-model";
+import {
+  getStoredId,
+  isOnPage,
+  listPath,
+  type PageModel,
+  type PageNode,
+} from "../model/page-model";
 import { embedPictures } from "../pictures/element";
 import type { PagePictures } from "./page-pictures";
 import { findDeletionVersion, mergeVersions } from "../sync/base-version";
-import { applyAliases, isLocalId, type Aliases, type Intent } from "../sync/intents";
+import { applyAliases, isLocalId, listCreatedIds } from "../sync/intents";
+import type { Aliases, Intent } from "../sync/intents";
 import type { PageSession } from "../sync/session";
 import type { Editor } from "../view/editor";
 import { countFiles, createContent, listMarkIds, omitMarkIds, type CopiedNode } from "./content";
@@ -30,10 +37,27 @@ interface Cut {
   baseVersion?: string;
 }
 
+/** A cut of whole nodes that this tab made or pasted. An undo or redo can delete them again. */
+interface CutRecord {
+  cut: Cut;
+  /** The undo group of the cut, if this tab made it. */
+  cutGroup?: string;
+  /** The undo group of the paste that ended the cut. */
+  pasteGroup?: string;
+  /** Those groups, and the groups of their undos and redos. */
+  groups: Set<string>;
+  /** Whether the latest of those has undone the paste or redone the cut. */
+  isDeletedAgain: boolean;
+}
+
+const UNSAVED_CUT_MESSAGE =
+  "An earlier change of the cut text was not saved yet, so it was copied: its history and the references to it stay with the deleted original.";
+
 export class PageClipboard {
   private cut: Cut | null = null;
   /** The latest cut that this tab pasted. Its `origins` include the target of each paste. */
   private pastedCut: Cut | null = null;
+  private record: CutRecord | null = null;
 
   /** All tabs share the cut, under `storageKey`. */
   constructor(
@@ -73,8 +97,19 @@ export class PageClipboard {
     if (intents.some(isCut)) this.setCut(null);
   }
 
-  /** The event of an undo is lost if the event stream has not yet reconnected. */
-  handleRead(model: PageModel, saved: readonly Intent[]): void {
+  handleRevert(direction: "undo" | "redo", actionGroup: string, group: string): void {
+    const { record } = this;
+    if (!record || (actionGroup !== record.cutGroup && actionGroup !== record.pasteGroup)) return;
+    record.isDeletedAgain = direction === (actionGroup === record.cutGroup ? "redo" : "undo");
+    record.groups.add(group);
+  }
+
+  /** The event of an undo is lost if the event stream has not yet reconnected. `saved` became `edit`. */
+  handleRead(model: PageModel, saved: readonly Intent[], edit: string | undefined): void {
+    const { record } = this;
+    if (edit && record?.cut.baseVersion && record.groups.has(saved[0]!.group)) {
+      record.cut.baseVersion = mergeVersions([record.cut.baseVersion, `+${edit}`]);
+    }
     if (saved[0]?.kind === "undo") this.omitRemainingIds(model);
     const isRestored = ({ id }: PageNode) => isOnPage(model, id);
     if (saved[0]?.kind === "undo" && this.cut?.deleted.some(isRestored)) this.setCut(null);
@@ -85,6 +120,7 @@ export class PageClipboard {
 
   applyAliases(aliases: Aliases): void {
     if (this.pastedCut) applyAliases(this.pastedCut.origins, aliases);
+    if (this.record && aliases.size > 0) applyAliases(this.record.cut, aliases);
     const isUnsaved = ({ id, runs }: PageNode) =>
       isLocalId(id) || runs.some(({ source }) => isLocalId(source));
     const hasUnsavedOrigin = this.cut?.origins?.some(({ node }) => isLocalId(node));
@@ -120,9 +156,15 @@ export class PageClipboard {
     }
     if (!json && this.pastePictures(nodes, html, text, [...data.files])) return;
     this.editor.runCommand((draft) => {
+      const isResumed = this.resumeCut(cutKey);
       this.omitRemainingIds(draft.model);
       const cut = this.cut?.key === cutKey ? this.cut : null;
-      const deleted = cut?.deleted.filter(({ id }) => !isOnPage(draft.model, id));
+      const absent = cut?.deleted.filter(({ id }) => !isOnPage(draft.model, id)) ?? [];
+      const deleted = listMovableNodes(absent, this.session.queue.intents);
+      const movedIds = new Set(deleted.map(({ id }) => id));
+      const copiesStoredNode = (
+        isResumed && this.session.isUndoPending ? cut!.deleted : absent
+      ).some(({ id }) => !isLocalId(id) && !movedIds.has(id));
       // Another DITA topic may have a phrase of its own with the same id.
       const findSection = ({ id }: PageNode) =>
         listPath(draft.model, id).find((node) => node.isSection);
@@ -135,15 +177,40 @@ export class PageClipboard {
           )
         : nodes;
       const origins = source?.origins && [...source.origins, { node: draft.node.id }];
-      if (deleted?.length) this.session.baseVersions.addVersion(cut!.baseVersion);
+      if (deleted.length > 0) this.session.baseVersions.addVersion(cut!.baseVersion);
       const content = createContent(pasted, text);
       // The plain text of another program has struck-out words, and 103 for 10³.
       if (!json && (hasRemovedText(html) || nodes.some(hasScripts)))
         content.text = formatListingText(content.nodes);
       pasteContent(draft, content, deleted);
       if (source && draft.hasChanges) this.pastedCut = { ...source, deleted: [], origins };
-      if (cut && draft.hasChanges) this.setCut(null);
+      if (!cut || !draft.hasChanges) return;
+      if (copiesStoredNode) draft.refusal ??= UNSAVED_CUT_MESSAGE;
+      this.recordCut(cut, "pasteGroup");
+      this.setCut(null);
     });
+  }
+
+  /** Makes the cut `key` the latest again if an undo or redo has deleted its nodes again. */
+  private resumeCut(key: string): boolean {
+    const { record } = this;
+    if (record?.cut.key !== key || !record.isDeletedAgain) return false;
+    this.setCut(structuredClone(record.cut));
+    return true;
+  }
+
+  /** Call it after the intents of the cut or its paste have been queued. */
+  private recordCut(cut: Cut, action: "cutGroup" | "pasteGroup"): void {
+    const group = this.session.queue.intents.at(-1)?.group;
+    if (cut.deleted.length === 0 || group === undefined) return;
+    const previous = this.record?.cut.key === cut.key ? this.record : undefined;
+    this.record = {
+      ...previous,
+      [action]: group,
+      cut: structuredClone(cut),
+      groups: new Set(previous?.groups).add(group),
+      isDeletedAgain: false,
+    };
   }
 
   /** An undone paste frees its XML ids. `model` can show that only if it has all `origins`. */
@@ -181,6 +248,8 @@ export class PageClipboard {
     event.stopPropagation();
     if (event.type === "cut") this.pictures.deletePicture(picture);
     this.writeData(event.clipboardData!, dom, "", nodes, event.type === "cut" ? subtree : []);
+    if (event.type === "cut" && !isOnPage(this.session.model, picture.id))
+      this.recordCut(this.cut!, "cutGroup");
   }
 
   private handleCopy(event: ClipboardEvent): void {
@@ -205,6 +274,7 @@ export class PageClipboard {
       const origins = cut && ranges.map(({ node }) => ({ node }));
       this.writeData(data, dom, text, nodes, cut?.deleted ?? [], origins);
       if (cut) this.omitRemainingIds(draft.model);
+      if (cut?.deleted.length) this.recordCut(this.cut!, "cutGroup");
     });
   }
 
@@ -246,6 +316,20 @@ export class PageClipboard {
       localStorage.removeItem(this.storageKey); // The storage is full, so only this tab has the cut.
     }
   }
+}
+
+/**
+ * Returns the subtrees of `deleted` whose root a move can name. Only the tab that has queued the
+ * creation of a node learns its id, so any other root must be stored, or be created by `queued`.
+ */
+function listMovableNodes(deleted: PageNode[], queued: readonly Intent[]): PageNode[] {
+  const createdIds = new Set(queued.flatMap(listCreatedIds));
+  const parents = new Map(deleted.map(({ id, parent }) => [id, parent!]));
+  return deleted.filter(({ id }) => {
+    let root = id;
+    while (parents.has(parents.get(root)!)) root = parents.get(root)!;
+    return !isLocalId(root) || createdIds.has(getStoredId(root));
+  });
 }
 
 /** Returns the XML ids of the phrases in the page's live nodes that satisfy `predicate`. */

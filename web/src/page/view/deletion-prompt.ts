@@ -1,5 +1,8 @@
 import type { Deletion, DeletionSize } from "../../common/deletion-size";
 
+const DISCARDED_MESSAGE =
+  "Nothing was deleted: the selection changed while that command waited for Keel.";
+
 /** Queues the input that would delete a large selection, and runs it once that is confirmed. */
 export class DeletionPrompt {
   /** Present while the queued input runs. */
@@ -8,6 +11,7 @@ export class DeletionPrompt {
 
   constructor(
     private readonly confirmDeletion: (deletion: Deletion) => Promise<DeletionSize | undefined>,
+    private readonly showWarning: (message: string) => void,
   ) {}
 
   async queueInput(deletion: Deletion, input: () => unknown): Promise<void> {
@@ -16,7 +20,9 @@ export class DeletionPrompt {
     this.queuedInputs = inputs;
     try {
       this.confirmedSize = await this.confirmDeletion(deletion);
-      if (this.confirmedSize && this.queuedInputs === inputs) inputs.forEach((run) => run());
+      if (!this.confirmedSize) return;
+      if (this.queuedInputs === inputs) inputs.forEach((run) => run());
+      else this.showWarning(DISCARDED_MESSAGE);
     } finally {
       this.confirmedSize = undefined;
       if (this.queuedInputs === inputs) this.discardInput();

@@ -12,7 +12,7 @@ import { RequestForm, SecretField } from "../people/request-form";
 import { useQuery } from "../state/use-query";
 import { formatTime, formatTitle } from "../state/wording";
 import type { Workspace } from "../state/workspace";
-import { ApprovalBadge, useApprovalStatuses } from "../widgets/approval-badge";
+import { ApprovalBadge, markUnchecked, useApprovalStatuses } from "../widgets/approval-badge";
 import { EmptyState, NodeLink, PAGE_SIZE, Pager, QueryStatus } from "../widgets/parts";
 import { ApprovalChanges } from "./approval-changes";
 import { isAnnotationEvent, MessageView, TextArea } from "./comments";
@@ -23,13 +23,18 @@ const VERDICTS: Record<Verdict, { action: string; result: string }> = {
   withdrawn: { action: "Withdraw approval", result: "Approval withdrawn" },
 };
 
-async function postRequest(workspace: Workspace, path: string, body: object): Promise<void> {
-  const options = {
-    body,
-    headers: { "idempotency-key": createRandomKey() },
-    personalToken: workspace.api.personalToken,
-  };
-  await workspace.trackSave(() => workspace.api.requestJson("POST", path, options));
+/** Sends the request once `ready` has resolved. */
+async function postRequest(
+  workspace: Workspace,
+  path: string,
+  body: object,
+  ready?: Promise<void>,
+): Promise<void> {
+  const headers = { "idempotency-key": createRandomKey() };
+  await workspace.trackSave(async ({ personalToken }) => {
+    await ready;
+    return workspace.api.requestJson("POST", path, { body, headers, personalToken });
+  });
 }
 
 /** The dialog keeps showing `review`, whose hash it sends, so no later change gets approved. */
@@ -45,6 +50,7 @@ function openDecisionDialog(
     title: `${action}${subsections ? ", with all subsections" : ""}`,
     renderContent: (onDone) => (
       <RequestForm
+        feedback={workspace.feedback}
         submitLabel={action}
         onCancel={onDone}
         onSubmit={async (getField) => {
@@ -78,13 +84,13 @@ function openRequestDialog(workspace: Workspace, section: NodeId): void {
     title: "Request approval",
     renderContent: (onDone) => (
       <RequestForm
+        feedback={workspace.feedback}
         submitLabel="Send request"
         onCancel={onDone}
         onSubmit={async (getField) => {
-          await workspace.page?.waitUntilSaved();
-          await postRequest(workspace, `/nodes/${section}/approval-requests`, {
-            text: getField("text"),
-          });
+          const saved = workspace.page?.waitUntilSaved();
+          const path = `/nodes/${section}/approval-requests`;
+          await postRequest(workspace, path, { text: getField("text") }, saved);
           onDone();
         }}
       >
@@ -133,6 +139,7 @@ function SectionCard({ workspace, section }: { workspace: Workspace; section: No
   if (result.error || result.value?.key !== key)
     return <QueryStatus result={{ error: result.error }} />;
   const { review } = result.value;
+  const shownStatus = workspace.hasUnsavedPage.value ? markUnchecked(review) : review;
   const isOpen = review.unapprovedCount > 0 || review.requests.length > 0;
   const verdicts: Verdict[] = [
     ...(isOpen ? (["approved", "rejected"] as const) : []),
@@ -142,12 +149,12 @@ function SectionCard({ workspace, section }: { workspace: Workspace; section: No
     <section class="card" aria-label="This section">
       <div class="card-title">
         <h3>This section</h3>
-        <ApprovalBadge item={review} />
+        <ApprovalBadge item={shownStatus} />
       </div>
       {review.status === "changed" && review.unapprovedCount === 0 && (
         <p class="detail">A subsection is not approved.</p>
       )}
-      {review.status === "approved" && <p class="detail">{review.statusText}</p>}
+      {review.status === "approved" && <p class="detail">{shownStatus.statusText}</p>}
       {review.decisions.map((decision) => (
         <DecisionView decision={decision} isApproved={review.status === "approved"} />
       ))}
@@ -255,7 +262,9 @@ function QueueCount({ workspace }: { workspace: Workspace }) {
 
 /** Shows the status of `section`, and opens the panel. */
 export function ApprovalButton({ workspace, section }: { workspace: Workspace; section: NodeId }) {
-  const item = useApprovalStatuses(workspace, [section]).get(section);
+  const item = useApprovalStatuses(workspace, [section], workspace.hasUnsavedPage.value).get(
+    section,
+  );
   if (!workspace.account.state.value?.isRequired) return null;
   return (
     <button

@@ -9,7 +9,7 @@ import { RequestForm } from "../people/request-form";
 import { TextDiff } from "../review/change-list";
 import { useQuery } from "../state/use-query";
 import { formatOrigin, formatTitle } from "../state/wording";
-import type { Workspace } from "../state/workspace";
+import type { SaveRequest, Workspace } from "../state/workspace";
 import { Icon } from "../widgets/icon";
 import { ActionButton, EmptyState, PAGE_SIZE, Pager, QueryStatus } from "../widgets/parts";
 
@@ -20,21 +20,28 @@ const SCOPES = {
 };
 type Scope = keyof typeof SCOPES;
 
-/** Retried under one idempotency key until the peer answers, as the person who began it. */
+/** All attempts have one idempotency key, and follow what the page has queued if `followsTyping`. */
+function createPostRequest(
+  workspace: Workspace,
+  path: string,
+  fields: object,
+  followsTyping = false,
+): SaveRequest<EditReply> {
+  const headers = { "idempotency-key": createRandomKey() };
+  const saved = followsTyping ? workspace.page?.waitUntilSaved() : undefined;
+  return async ({ author, personalToken }) => {
+    await saved;
+    const body = { ...fields, author };
+    return workspace.api.requestJson<EditReply>("POST", path, { body, headers, personalToken });
+  };
+}
+
 function postEdit(
   workspace: Workspace,
   path: string,
   fields: { text?: string; [name: string]: unknown },
 ): Promise<EditReply> {
-  const options = {
-    body: { ...fields, author: workspace.account.name.value },
-    headers: { "idempotency-key": createRandomKey() },
-    personalToken: workspace.api.personalToken,
-  };
-  return workspace.trackSave(
-    () => workspace.api.requestJson<EditReply>("POST", path, options),
-    fields.text,
-  );
+  return workspace.trackSave(createPostRequest(workspace, path, fields), fields.text);
 }
 
 export function TextArea(props: { label: string; name: string; isRequired?: boolean }) {
@@ -48,6 +55,12 @@ export function TextArea(props: { label: string; name: string; isRequired?: bool
 
 function ReplacementField({ quote }: { quote: string }) {
   const [isProposed, setProposed] = useState(false);
+  const field = {
+    class: "text-field",
+    "aria-label": "Replacement",
+    name: "replacement",
+    defaultValue: quote,
+  };
   return (
     <>
       <label class="role-choice">
@@ -58,14 +71,9 @@ function ReplacementField({ quote }: { quote: string }) {
         />
         Propose other words
       </label>
-      {isProposed && (
-        <input
-          class="text-field"
-          aria-label="Replacement"
-          name="replacement"
-          defaultValue={quote}
-        />
-      )}
+      {/* An input strips the line breaks from its value. */}
+      {isProposed &&
+        (/[\r\n]/.test(quote) ? <textarea {...field} rows={3} /> : <input {...field} />)}
     </>
   );
 }
@@ -76,8 +84,7 @@ async function openCommentDialog(workspace: Workspace): Promise<void> {
     const message = "A comment is about one paragraph, step or cell. Select text in only one.";
     return void workspace.feedback.showNotice({ message, tone: "warning", key: "comment" });
   }
-  const cursor = workspace.presence.cursor.value;
-  await workspace.page?.waitUntilSaved();
+  const cursor = await workspace.page?.getSavedCursor();
   const node = await workspace.api.getNode(
     cursor?.node ?? workspace.navigation.sectionId.value ?? "root",
   );
@@ -89,6 +96,7 @@ async function openCommentDialog(workspace: Workspace): Promise<void> {
     title: "New comment",
     renderContent: (onDone) => (
       <RequestForm
+        feedback={workspace.feedback}
         submitLabel="Add comment"
         onCancel={onDone}
         onSubmit={async (getField) => {
@@ -209,11 +217,10 @@ function ThreadCard(props: { workspace: Workspace; thread: CommentThread; isList
   const { workspace, thread, isListed } = props;
   const { location, quote, from, to, resolution } = thread;
   const seen = thread.messages.map(({ id }) => id);
-  const applyProposal = async () => {
-    await workspace.page?.waitUntilSaved();
-    const { edit } = await postEdit(workspace, `/comments/${thread.id}/application`, { seen });
-    workspace.recordEdit(edit);
-  };
+  const applyProposal = () =>
+    workspace.trackEdit(
+      createPostRequest(workspace, `/comments/${thread.id}/application`, { seen }, true),
+    );
   return (
     <article class="card" aria-label={`Comment: ${thread.messages[0]!.text}`}>
       <button

@@ -23,8 +23,8 @@ export type OutlineCommand = {
         onQueued: (node: NodeId) => void,
       ) => NodeId | void | Promise<NodeId | void>;
     }
-  /** Needs no row. */
-  | { runAlone: (editor: OutlineEditor) => Promise<void> }
+  /** Needs no row. `changeCount` is that of the page when the command was submitted. */
+  | { runAlone: (editor: OutlineEditor, changeCount: number) => Promise<void> }
 );
 
 const LABELLED_TYPES = new Set(["table", "procedure", "figure", "example"]);
@@ -122,14 +122,14 @@ export const OUTLINE_COMMANDS: OutlineCommand[] = [
     shortcut: "Ctrl+Z",
     startsGroup: true,
     isRepeatable: true,
-    runAlone: (editor) => editor.revertStep("undo"),
+    runAlone: (editor, changeCount) => editor.revertStep("undo", changeCount),
   },
   {
     label: "Redo",
     shortcut: "Ctrl+Y",
     alternativeShortcut: "Ctrl+Shift+Z",
     isRepeatable: true,
-    runAlone: (editor) => editor.revertStep("redo"),
+    runAlone: (editor, changeCount) => editor.revertStep("redo", changeCount),
   },
   DELETE,
 ];
@@ -181,6 +181,7 @@ export function submitCommand(
   const { model, titleField } = editor;
   let { node } = start;
   const { isBlocked, workspace } = model;
+  const { changeCount } = workspace.page!;
   const selected = model.findRow(node ?? model.selectedId.value);
   if (isBlocked || editor.pendingDeletionCount > 0) node ??= selected?.id;
   const naming = command.guessTitle && titleField.open(command.guessTitle(editor, selected));
@@ -191,7 +192,7 @@ export function submitCommand(
   const runOnRow = async (knownRow?: OutlineRow) => {
     let namedNode: NodeId | void = undefined;
     try {
-      if ("runAlone" in command) return await command.runAlone(editor);
+      if ("runAlone" in command) return await command.runAlone(editor, changeCount);
       const row = knownRow ?? (await model.requireRow(node));
       if (!row || command.isEnabled?.(row) === false) return;
       const isOtherRow = command === RENAME && row.id !== selected?.id;
@@ -206,5 +207,7 @@ export function submitCommand(
   };
   countCommand(1);
   const started = command.isQueued && selected && isBlocked ? runOnRow(selected) : undefined;
-  model.runCommand(() => started ?? runOnRow());
+  const run = () => started ?? runOnRow();
+  if (started || "runAlone" in command) model.runCommand(run);
+  else model.runEditCommand(run);
 }

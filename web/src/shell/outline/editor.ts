@@ -112,6 +112,7 @@ export class OutlineEditor {
       node,
       await base.formatVersion(),
     );
+    workspace.page!.addUndoStep(saved.then((result) => result?.edit));
     const depth = row.depth + (isInside ? 1 : 0);
     const section = { id, parent, type, depth, anchorId: row.id, selectedId: selected.id };
     unsavedSections.value = [...unsavedSections.value, section];
@@ -119,7 +120,6 @@ export class OutlineEditor {
     const result = await saved;
     unsavedSections.value = unsavedSections.value.filter((other) => other !== section);
     if (!result) return undefined;
-    workspace.recordEdit(result.edit);
     await this.model.selectNode(result.id);
     return result.id;
   }
@@ -160,7 +160,7 @@ export class OutlineEditor {
     feedback.showNotice({
       key: "outline-delete",
       message: `“${formatTitle(row)}” was moved to the memory area.`,
-      action: { label: "Restore", run: () => this.model.runCommand(restore) },
+      action: { label: "Restore", run: () => this.model.runEditCommand(restore) },
     });
   }
 
@@ -222,10 +222,10 @@ export class OutlineEditor {
     await this.moveNode(row, base, id, after ?? null);
   }
 
-  /** The outline shares the page's undo history. */
-  async revertStep(direction: "undo" | "redo"): Promise<void> {
+  /** The outline shares the page's undo history. `changeCount` is the page's at the key. */
+  async revertStep(direction: "undo" | "redo", changeCount: number): Promise<void> {
     const page = this.model.workspace.page!;
-    page.revertStep(direction);
+    page.revertStep(direction, changeCount);
     await page.waitUntilSaved();
     await this.model.reloadViewport();
   }
@@ -289,11 +289,13 @@ export class OutlineEditor {
     const saved = naming.node.then((id) => {
       if (id === null) return undefined;
       typedLabels.value = { ...typedLabels.value, [id]: label };
-      return model.workspace.page!.renameNode(id, label, naming.original);
+      const page = model.workspace.page!;
+      const edit = page.renameNode(id, label, naming.original);
+      page.addUndoStep(edit);
+      return edit;
     });
     model.runCommand(async () => {
-      const edit = await saved;
-      if (edit) model.workspace.recordEdit(edit);
+      await saved;
       await model.reloadViewport();
       const id = (await naming.node) ?? "";
       const { [id]: typed, ...others } = typedLabels.value;

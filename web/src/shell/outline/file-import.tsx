@@ -54,7 +54,6 @@ export async function importFiles(
       .finally(closeNotice);
     if (!reply) return;
     after &&= reply.node;
-    workspace.recordEdit(reply.edit);
     const message = `Imported ${file.name}: ${formatCount(reply.createdCount, "item")}.`;
     feedback.showNotice({ message, key: "import" });
     if (reply.warnings.length > 0) {
@@ -73,13 +72,12 @@ async function importFile(
   const { workspace } = editor.model;
   const content = await readFile(file);
   const headers = { "idempotency-key": createRandomKey() };
-  const sendFile = (trackedChanges?: Decision) => {
-    const author = workspace.account.name.value;
-    const query = { ...position, name: file.name, author, trackedChanges };
-    return workspace.trackSave(() =>
-      workspace.api.requestJson<ImportReply>("POST", "/import/file", { query, content, headers }),
-    );
-  };
+  const sendFile = (trackedChanges?: Decision) =>
+    workspace.trackEdit(({ author, personalToken }) => {
+      const query = { ...position, name: file.name, author, trackedChanges };
+      const options = { query, content, headers, personalToken };
+      return workspace.api.requestJson<ImportReply>("POST", "/import/file", options);
+    });
   try {
     return await sendFile();
   } catch (error) {

@@ -74,11 +74,22 @@ export class OutlineModel {
 
   /** Runs user commands in order, so that each sees the selection that the previous one left. */
   runCommand(command: () => Promise<unknown>): void {
+    this.workspace.feedback.runAction(() => this.submitCommand(command));
+  }
+
+  /** As `runCommand`, for a `command` that may make an edit once the peer has answered its reads. */
+  runEditCommand(command: () => Promise<unknown>): void {
+    const result = this.submitCommand(command);
+    this.workspace.page?.addWaitingCommand(result);
+    this.workspace.feedback.runAction(() => result);
+  }
+
+  private submitCommand(command: () => Promise<unknown>): Promise<void> {
     const runTimed = async () => {
       this.commandStartMillis = performance.now();
       await command().finally(() => (this.commandStartMillis = undefined));
     };
-    this.workspace.feedback.runAction(() => this.commands.submitTask(runTimed));
+    return this.commands.submitTask(runTimed);
   }
 
   /** Whether a command that is submitted now may run much later. */

@@ -138,11 +138,11 @@ export function useDrag(editor: OutlineEditor) {
       if (!found) return;
       if (hasFiles(event)) {
         const files = [...event.dataTransfer!.files];
-        return model.runCommand(() => importFiles(editor, files, found.row, found.position));
+        return model.runEditCommand(() => importFiles(editor, files, found.row, found.position));
       }
       const { source, base, seen } = drag.current!;
       base.includeDestination(source.id);
-      model.runCommand(() => editor.dropNode(source, base, seen, found.row, found.position));
+      model.runEditCommand(() => editor.dropNode(source, base, seen, found.row, found.position));
     },
     onDragEnd() {
       // The browser sends no drop event to a row that refuses it.

@@ -94,6 +94,8 @@ export function Outline({ workspace }: { workspace: Workspace }) {
           isSection && start + offset >= firstIndex && start + offset <= lastIndex,
       )
       .map(({ id }) => id),
+    // The statuses of all rows are too costly to read again after each run of typing.
+    workspace.hasStalledPage.value,
   );
   return (
     <nav class="outline" aria-label="Outline">

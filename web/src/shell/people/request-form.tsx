@@ -1,5 +1,6 @@
 import type { ComponentChildren } from "preact";
 import { useState } from "preact/hooks";
+import type { Feedback } from "../state/feedback";
 import { describeError } from "../state/wording";
 
 interface RequestFormProps {
@@ -7,11 +8,19 @@ interface RequestFormProps {
   /** A failure is shown in the form, which keeps its values. */
   onSubmit: (getField: (name: string) => string) => Promise<void>;
   onCancel: () => void;
+  /** Shows a failure that arrives after Escape has closed the form. */
+  feedback: Feedback;
   children: ComponentChildren;
 }
 
 /** The content of a dialog's form that sends one request. */
-export function RequestForm({ submitLabel, onSubmit, onCancel, children }: RequestFormProps) {
+export function RequestForm({
+  submitLabel,
+  onSubmit,
+  onCancel,
+  feedback,
+  children,
+}: RequestFormProps) {
   const [isBusy, setBusy] = useState(false);
   const [error, setError] = useState("");
   const submitForm = async (form: HTMLFormElement) => {
@@ -21,7 +30,14 @@ export function RequestForm({ submitLabel, onSubmit, onCancel, children }: Reque
     try {
       await onSubmit((name) => (data.get(name) as string | null) ?? "");
     } catch (failure) {
-      setError(describeError(failure));
+      const message = describeError(failure);
+      if (form.isConnected) setError(message);
+      else
+        feedback.showNotice({
+          message: `“${submitLabel}” failed. ${message}`,
+          tone: "error",
+          isPersistent: true,
+        });
     } finally {
       setBusy(false);
     }

@@ -20,6 +20,7 @@ export function SignInForm({ workspace, onDone }: { workspace: Workspace; onDone
   if (hasChosenCode || enrolled.length === 0) {
     return (
       <RequestForm
+        feedback={workspace.feedback}
         key="enrol"
         submitLabel="Enrol"
         onCancel={onDone}
@@ -46,6 +47,7 @@ export function SignInForm({ workspace, onDone }: { workspace: Workspace; onDone
   }
   return (
     <RequestForm
+      feedback={workspace.feedback}
       submitLabel="Sign in"
       onCancel={onDone}
       onSubmit={async (getField) => {

@@ -138,6 +138,7 @@ function SigningForm(props: {
   const secretName = usesAdminKey ? "adminKey" : "passphrase";
   return (
     <RequestForm
+      feedback={workspace.feedback}
       submitLabel="Sign"
       onCancel={onDone}
       onSubmit={async (getField) => {

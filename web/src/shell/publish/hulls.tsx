@@ -185,8 +185,7 @@ function HullForm(props: { workspace: Workspace; section: NodeId; onDone: () => 
   const [base] = useState(() => workspace.bases.beginCommand());
   const hulls = useHulls(workspace, PRESENT_STATE);
   const markings = useQuery(workspace, async () => {
-    await workspace.page?.waitUntilSaved();
-    const node = workspace.presence.cursor.value?.node ?? section;
+    const node = (await workspace.page?.getSavedCursor())?.node ?? section;
     const reply = await workspace.api.requestJson<{ items: Marking[] }>(
       "GET",
       `/nodes/${node}/hulls`,
@@ -196,13 +195,16 @@ function HullForm(props: { workspace: Workspace; section: NodeId; onDone: () => 
   }, [section]);
 
   const saveChange: SaveChange = async (path, fields) => {
-    const body = { ...fields, author: workspace.account.name.value };
     const headers = { "idempotency-key": createRandomKey() };
     try {
-      const { edit } = await workspace.trackSave(() =>
-        workspace.api.requestJson<{ edit: string }>("POST", path, { body, headers }),
-      );
-      workspace.recordEdit(edit);
+      await workspace.trackEdit(({ author, personalToken }) => {
+        const body = { ...fields, author };
+        return workspace.api.requestJson<{ edit: string }>("POST", path, {
+          body,
+          headers,
+          personalToken,
+        });
+      });
       setError(undefined);
       return true;
     } catch (failure) {

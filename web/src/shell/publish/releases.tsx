@@ -171,6 +171,7 @@ function openWithdrawalDialog(workspace: Workspace, release: Release): void {
     title: `Withdraw “${release.name}”`,
     renderContent: (onDone) => (
       <RequestForm
+        feedback={workspace.feedback}
         submitLabel="Withdraw"
         onCancel={onDone}
         onSubmit={async (getField) => {

@@ -3,7 +3,7 @@ import type { ApiClient } from "../../api/client";
 import type { EventStream } from "../../api/events";
 import type { Role, SignInState } from "../../api/people-types";
 import { isTokenQueued } from "../../page/sync/tab-queues";
-import { RefreshLoop, retryUntilAnswered, sleep } from "../../api/scheduling";
+import { getLocks, RefreshLoop, retryUntilAnswered, sleep } from "../../api/scheduling";
 import { PERSONAL_TOKEN_KEY, preferences } from "./preferences";
 import { authorContext } from "./wording";
 
@@ -11,6 +11,14 @@ const REFRESH_INTERVAL_MILLIS = 1000;
 const QUEUE_POLL_INTERVAL_MILLIS = 250;
 /** Followed by a token, the storage key of a sign-out that the peer has not confirmed. */
 const SIGN_OUT_PREFIX = "keel.pendingSignOut.";
+/** Followed by a token, the name of the lock that each unanswered request with that token shares. */
+const REQUEST_LOCK_PREFIX = "keel.request.";
+
+/** The person who began a request. `personalToken` is "" without a sign-in. */
+export interface Sender {
+  author: string;
+  personalToken: string;
+}
 
 /** Who uses this browser: a signed-in person, or a typed name in a manual without people. */
 export class Account {
@@ -23,6 +31,7 @@ export class Account {
   readonly canEdit = computed(() => !this.state.value?.isRequired || this.hasRole("author"));
   readonly canComment = computed(() => !this.state.value?.isRequired || this.hasRole("reader"));
 
+  private readonly pendingRequests = new Set<Promise<unknown>>();
   private readonly loop = new RefreshLoop(() => this.readState(), REFRESH_INTERVAL_MILLIS);
 
   /** `waitUntilSaved` resolves when no queued change needs the present token any more. */
@@ -51,6 +60,23 @@ export class Account {
 
   hasRole(role: Role): boolean {
     return this.state.value?.person?.roles.includes(role) ?? false;
+  }
+
+  /** A sign-out, in any tab, ends the token that `request` gets only after `request` has ended. */
+  runAsPresentPerson<Reply>(request: (sender: Sender) => Promise<Reply>): Promise<Reply> {
+    const { personalToken } = this.api;
+    const reply = request({ author: this.name.value, personalToken });
+    const ended: Promise<unknown> = Promise.allSettled([reply]).then(() =>
+      this.pendingRequests.delete(ended),
+    );
+    this.pendingRequests.add(ended);
+    if (personalToken !== "")
+      void getLocks()?.request(
+        REQUEST_LOCK_PREFIX + personalToken,
+        { mode: "shared" },
+        () => ended,
+      );
+    return reply;
   }
 
   async signIn(path: "/sign-in" | "/enrolments", body: object): Promise<void> {
@@ -85,7 +111,8 @@ export class Account {
 
   /** Any tab may run it, and several at once. */
   private async finishSignOut(personalToken: string): Promise<void> {
-    await this.waitUntilSaved();
+    await Promise.all([this.waitUntilSaved(), ...this.pendingRequests]);
+    await getLocks()?.request(REQUEST_LOCK_PREFIX + personalToken, () => {});
     while (isTokenQueued(personalToken)) await sleep(QUEUE_POLL_INTERVAL_MILLIS);
     if (personalToken.startsWith(this.api.token))
       await retryUntilAnswered(() => this.api.requestJson("POST", "/sign-out", { personalToken }));

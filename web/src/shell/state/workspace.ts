@@ -10,7 +10,7 @@ import {
 } from "../../common/deletion-size";
 import { mountPage } from "../../page/index";
 import type { Page, PageHost, SaveState } from "../../common/page-contract";
-import { Account } from "./account";
+import { Account, type Sender } from "./account";
 import { CommandBases, type CommandBase } from "./command-base";
 import { Feedback } from "./feedback";
 import { formatLink, Navigation } from "./navigation";
@@ -26,6 +26,9 @@ export interface ConflictFilter {
   kind?: string;
   scope?: NodeSummary;
 }
+
+/** Sends one attempt of a request, as the person who began it. */
+export type SaveRequest<Reply> = (sender: Sender) => Promise<Reply>;
 
 const MAX_NAMED_REFERRER_COUNT = 5;
 const CONFLICT_INTERVAL_MILLIS = 1500;
@@ -74,6 +77,10 @@ export class Workspace {
       (this.feedback.dialogs.value.length > 0 ? 0 : this.waitingCommandCount.value),
     error: this.pageSaveState.value.error ?? this.shellSaveState.value.error,
   }));
+
+  /** Whether the page shows changes that the peer may lack. */
+  readonly hasUnsavedPage = computed(() => this.pageSaveState.value.unsavedCount > 0);
+  readonly hasStalledPage = computed(() => this.hasUnsavedPage.value && this.isSavingStalled);
 
   private readonly unsavedTexts = new Map<object, string>();
   private countedEditCount = 0;
@@ -140,14 +147,8 @@ export class Workspace {
   }
 
   /** Saves one edit. It is retried, under one idempotency key, until the peer answers. */
-  async submitEdit(base: CommandBase, operations: Operation[]): Promise<EditReply> {
-    const key = createRandomKey();
-    const version = this.readBaseVersion(base);
-    const reply = await this.trackSave(async () =>
-      this.api.submitEdit(this.account.name.value, operations, key, await version),
-    );
-    this.recordEdit(reply.edit);
-    return reply;
+  submitEdit(base: CommandBase, operations: Operation[]): Promise<EditReply> {
+    return this.trackEdit(this.createEditRequest(base, "/edits", { operations }));
   }
 
   /** Gives `node` the `fields` that it had after `edit`. */
@@ -157,18 +158,20 @@ export class Workspace {
     edit: string,
     fields?: string[],
   ): Promise<void> {
+    await this.trackEdit(this.createEditRequest(base, `/nodes/${node}/revert`, { edit, fields }));
+  }
+
+  private createEditRequest(
+    base: CommandBase,
+    path: string,
+    fields: object,
+  ): SaveRequest<EditReply> {
     const headers = { "idempotency-key": createRandomKey() };
     const version = this.readBaseVersion(base);
-    const reply = await this.trackSave(async () => {
-      const body = {
-        edit,
-        author: this.account.name.value,
-        fields,
-        base: { version: await version },
-      };
-      return this.api.requestJson<EditReply>("POST", `/nodes/${node}/revert`, { body, headers });
-    });
-    this.recordEdit(reply.edit);
+    return async ({ author, personalToken }) => {
+      const body = { ...fields, author, base: { version: await version } };
+      return this.api.requestJson<EditReply>("POST", path, { body, headers, personalToken });
+    };
   }
 
   /** Earlier typing must be among the own edits, or the command would conflict with it. */
@@ -177,10 +180,15 @@ export class Workspace {
     return base.formatVersion();
   }
 
-  /** Registers an `edit` that the shell has saved, which Ctrl+Z then undoes. */
-  recordEdit(edit: string): void {
-    this.bases.addOwnEdit(edit);
-    this.page?.addUndoStep(edit);
+  /**
+   * As `trackSave`, for a `request` whose edit Ctrl+Z undoes. That undo waits for the reply, so
+   * `request` must not wait for what the page queues after this call.
+   */
+  async trackEdit<Reply extends { edit: string }>(request: SaveRequest<Reply>): Promise<Reply> {
+    const reply = this.trackSave(request);
+    const addOwnEdit = ({ edit }: Reply) => (this.bases.addOwnEdit(edit), edit);
+    this.page?.addUndoStep(reply.then(addOwnEdit, () => undefined));
+    return reply;
   }
 
   /** Saves a replacement or a revert, and offers its undo in a notice with `message`. Returns the skipped nodes. */
@@ -190,20 +198,14 @@ export class Workspace {
     fields: object,
     message: string,
   ): Promise<NodeId[]> {
-    const version = this.readBaseVersion(base);
-    const author = this.account.name.value;
-    const headers = { "idempotency-key": createRandomKey() };
-    const { edit, skipped = [] } = await this.trackSave(async () => {
-      const body = { ...fields, author, base: { version: await version } };
-      return this.api
-        .requestJson<EditReply>("POST", path, { body, headers })
-        .catch((error: unknown) => {
-          // The history may be lost, so a retry could leave the tab unsaved indefinitely.
-          const lacksHistory = error instanceof ApiError && error.code === "history_unavailable";
-          throw lacksHistory ? new ApiError(409, error.code, error.message) : error;
-        });
-    });
-    this.recordEdit(edit);
+    const request = this.createEditRequest(base, path, fields);
+    const { edit, skipped = [] } = await this.trackEdit((sender) =>
+      request(sender).catch((error: unknown) => {
+        // The history may be lost, so a retry could leave the tab unsaved indefinitely.
+        const lacksHistory = error instanceof ApiError && error.code === "history_unavailable";
+        throw lacksHistory ? new ApiError(409, error.code, error.message) : error;
+      }),
+    );
     const caveat =
       skipped.length > 0
         ? ` Not reverted, because of later changes: ${formatCount(skipped.length, "item")}.`
@@ -234,7 +236,7 @@ export class Workspace {
   }
 
   /** Shows `request`, which must be safe to repeat and saves `text`, as unsaved until it has succeeded. */
-  async trackSave<Reply>(request: () => Promise<Reply>, text = ""): Promise<Reply> {
+  async trackSave<Reply>(request: SaveRequest<Reply>, text = ""): Promise<Reply> {
     this.unsavedTexts.set(request, text);
     const updateState = (difference: number, error?: string) => {
       const unsavedCount = this.shellSaveState.value.unsavedCount + difference;
@@ -242,7 +244,12 @@ export class Workspace {
     };
     updateState(1);
     try {
-      return await retryUntilAnswered(request, (error) => updateState(0, describeError(error)));
+      return await this.account.runAsPresentPerson((sender) =>
+        retryUntilAnswered(
+          () => request(sender),
+          (error) => updateState(0, describeError(error)),
+        ),
+      );
     } finally {
       this.unsavedTexts.delete(request);
       updateState(-1);
@@ -257,7 +264,9 @@ export class Workspace {
 
   /** Returns whether content may go into `node`. If that was deleted, asks the user. */
   async confirmDestination(node: NodeId): Promise<boolean> {
-    const [location] = await retryUntilAnswered(() => this.api.getLocations([node]));
+    const locations = retryUntilAnswered(() => this.api.getLocations([node]));
+    this.page?.addWaitingCommand(locations);
+    const [location] = await locations;
     if (location?.state !== "deleted") return true;
     return this.feedback.requestConfirmation({
       title: "Move into a deleted section?",
@@ -345,6 +354,7 @@ export class Workspace {
       getAuthor: () => this.account.name.value,
       navigateTo: (node) => this.navigation.navigateTo(node),
       trackCommand: (command) => {
+        this.page?.addWaitingCommand(command);
         this.waitingCommandCount.value++;
         return command.finally(() => this.waitingCommandCount.value--);
       },

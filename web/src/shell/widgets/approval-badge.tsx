@@ -1,3 +1,4 @@
+import { useMemo } from "preact/hooks";
 import type { ApprovalStatus } from "../../api/control-types";
 import type { NodeId } from "../../api/types";
 import { useQuery } from "../state/use-query";
@@ -16,25 +17,41 @@ const INCOMPLETE_STATUS = {
   tone: "warning",
 };
 
-/** Returns the status of each of `sections`. In a manual without people it sends no request. */
+/** Returns the status to show for `item`, which was read without the latest changes of the page. */
+export function markUnchecked(item: ApprovalStatus): ApprovalStatus {
+  return item.status === "approved"
+    ? { ...item, status: "unchecked", statusText: "Your latest changes are not checked yet." }
+    : item;
+}
+
+/**
+ * Returns the status of each of `sections`. None is approved from when `hasUnsavedChanges` is set
+ * until a read after that has ended. In a manual without people it sends no request.
+ */
 export function useApprovalStatuses(
   workspace: Workspace,
   sections: NodeId[],
+  hasUnsavedChanges: boolean,
 ): Map<NodeId, ApprovalStatus> {
   const nodes = workspace.account.state.value?.isRequired ? sections : [];
+  const epoch = useMemo(() => ({}), [hasUnsavedChanges]);
   const { value, error } = useQuery(
     workspace,
     async () => {
-      if (nodes.length === 0) return [];
+      if (nodes.length === 0) return { epoch, items: [] };
       type Reply = { items: ApprovalStatus[] };
-      return (
-        await workspace.api.requestJson<Reply>("POST", "/approval-statuses", { body: { nodes } })
-      ).items;
+      const body = { nodes };
+      const { items } = await workspace.api.requestJson<Reply>("POST", "/approval-statuses", {
+        body,
+      });
+      return { epoch, items };
     },
-    [nodes.join()],
+    [nodes.join(), epoch],
     nodes.length > 0,
   );
-  return new Map((error ? [] : value)?.map((item) => [item.node, item]));
+  const isOutdated = hasUnsavedChanges || value?.epoch !== epoch;
+  const items = error ? [] : (value?.items ?? []);
+  return new Map(items.map((item) => [item.node, isOutdated ? markUnchecked(item) : item]));
 }
 
 export function ApprovalBadge({ item, isShort }: { item: ApprovalStatus; isShort?: boolean }) {
