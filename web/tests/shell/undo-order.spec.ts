@@ -162,3 +162,26 @@ test("Ctrl+Z in a field changes only that field", async ({ openSection }) => {
     await section.expectExport("para:Draining");
   }
 });
+
+test("the undo of a partly saved step does not cut its number after a reload", async ({
+  openSection,
+}) => {
+  const section = await openSection(createParagraph("Set"));
+  const { page } = section;
+  // All keys are one step.
+  await page.clock.setFixedTime(Date.now());
+  await section.selectText("Set|");
+  await page.keyboard.type(" 12");
+  await section.expectExport("para:Set 12");
+  const { failed, release } = await failRequests(page, EDITS_URL);
+  await page.keyboard.type("50");
+  await failed;
+  await page.keyboard.press("Control+z");
+  await page.waitForFunction(() => JSON.stringify({ ...localStorage }).includes("undoneGroup"));
+
+  await page.reload();
+  await expect(page.getByTestId("notices")).toContainText("did not take effect");
+  release();
+
+  await section.expectExport("para:Set 1250");
+});

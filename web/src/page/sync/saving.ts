@@ -3,7 +3,7 @@ import type { ApiError } from "../../api/client";
 import { LOST_UNDO_MESSAGE, type PageHost } from "../../common/page-contract";
 import { retryUntilAnswered, sleep } from "../../api/scheduling";
 import { waitForTypingPause } from "../../api/typing";
-import { getTypedText, type Intent } from "./intents";
+import { createLocalId, getTypedText, type Intent } from "./intents";
 import type { PageSession } from "./session";
 import { watchClosedQueues } from "./tab-queues";
 
@@ -39,7 +39,10 @@ export class SaveReporter {
       // Only the closed tab knew the saved edits that an unsent undo names.
       const isLost = (intent: Intent) =>
         intent.kind === "undo" && !intent.batch && !intent.isGroupQueued;
-      if (this.session.adoptQueue(key).some(isLost)) {
+      const lostUndos = this.session.adoptQueue(key).filter(isLost);
+      // An undo of only the queued rest of its step would turn a typed "1250" into "12".
+      for (const undo of lostUndos) Object.assign(undo, { undoneGroup: createLocalId() });
+      if (lostUndos.length > 0) {
         const message = "An undo in a tab that was closed did not take effect. Check that section.";
         this.host.showNotice({ message, tone: "warning", isPersistent: true });
       }

@@ -1,5 +1,5 @@
 import { useState } from "preact/hooks";
-import type { HistoryItem, ItemPage, NodeId } from "../../api/types";
+import type { HistoryItem, ItemPage, ManualNode, NodeId } from "../../api/types";
 import { formatVersions } from "../../page/model/marked-text";
 import type { CommandBase } from "../state/command-base";
 import { useQuery } from "../state/use-query";
@@ -17,6 +17,8 @@ const HISTORY_PAGE_SIZE = 500;
 
 /** One author's text edits that are closer together than this are shown as one version. */
 const TYPING_PAUSE_MILLIS = 60_000;
+
+const COLUMN_ATTRIBUTE_PATTERN = /^keel-(position|deleted)-/;
 
 const CHANGE_LABELS = new Map([
   ["created", "created it"],
@@ -69,6 +71,15 @@ function describeChanges({ changes, textSource }: HistoryItem): string {
   return new Intl.ListFormat("en-GB").format(
     shown.map((change) => CHANGE_LABELS.get(change) ?? change),
   );
+}
+
+/** A table's attributes hold its column order, which the version of a title does not show. */
+function listRestoredFields(version: HistoryItem, current: ManualNode): string[] | undefined {
+  const hasOtherColumns = Object.keys({ ...version.attributes, ...current.attributes }).some(
+    (name) =>
+      COLUMN_ATTRIBUTE_PATTERN.test(name) && version.attributes[name] !== current.attributes[name],
+  );
+  return hasOtherColumns && version.label !== current.label ? ["label", "text"] : undefined;
 }
 
 function Timeline({ workspace, node }: { workspace: Workspace; node: NodeId }) {
@@ -146,7 +157,9 @@ function Timeline({ workspace, node }: { workspace: Workspace; node: NodeId }) {
                 {page.complete && hasOtherContent && !item.otherNode && (
                   <ActionButton
                     workspace={workspace}
-                    action={(base) => workspace.revertNode(base, node, item.edit)}
+                    action={(base) =>
+                      workspace.revertNode(base, node, item.edit, listRestoredFields(item, current))
+                    }
                   >
                     Restore this version
                   </ActionButton>
