@@ -9,6 +9,7 @@ import static keel.formats.XmlFixture.createParent;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -28,6 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WarningsTest {
   private static final String BORDER =
@@ -132,6 +134,45 @@ class WarningsTest {
     ImportedManual manual = new WordFixture(directory).importBody(formatParagraph("CAUTION: Hot."));
 
     assertThat(WordFixture.printManual(manual)).doesNotContainPattern("(?i)caution.*caution");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void docBookContentKeepsItsBoxAndStatedNumberInAnotherVocabulary(boolean isDita)
+      throws Exception {
+    Document document =
+        isDita
+            ? SourceFixture.importSources(
+                directory,
+                "map.ditamap",
+                SourceFixture.formatMap("<topicref href='Pump.dita'/>"),
+                "Pump.dita",
+                SourceFixture.formatTopic("Pump", "<p>One.</p>"))
+            : SourceFixture.importSources(
+                directory,
+                "module.xml",
+                XmlFixture.formatModule(
+                    "520", "001", "<description><para>One.</para></description>"));
+    SourceFixture.addSources(
+        document,
+        directory,
+        "book.xml",
+        SourceFixture.formatBook(
+            """
+            <chapter><title>Bilge</title><sidebar role='unclassified-box'><para>Never open.</para></sidebar>
+            <para>See <xref linkend='dry'/></para><procedure><step><para>Tighten.</para></step></procedure>
+            <table xml:id='dry' label='7'><title>Dry</title><tgroup cols='1'><tbody><row><entry>20</entry></row></tbody></tgroup></table></chapter>"""));
+    Document copy =
+        XmlFixture.importDocument(
+            Files.write(
+                directory.resolve("copy.xml"), XmlFixture.exportBytes(document, ExportFormat.XML)));
+
+    assertThat(SourceFixture.printText(copy))
+        .containsPattern("See (Table \\S+), .* \\1 Dry \\[Table 7 in the manual]");
+    assertThat(
+            XmlFixture.exportSubtree(
+                copy, ExportFormat.HTML, XmlFixture.findNode(copy, "Tighten.").id()))
+        .contains("Never open.");
   }
 
   @Test

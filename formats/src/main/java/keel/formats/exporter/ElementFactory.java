@@ -338,6 +338,7 @@ final class ElementFactory {
     }
     element.name = Objects.requireNonNullElse(name, "para");
     finishElement(element);
+    presented.writeWarningLevel(node, element);
     if (isAddressable && xmlId != null) {
       element.setAttribute(targetVocabulary.getIdAttribute(), layout.getExportedId(node, xmlId));
     }

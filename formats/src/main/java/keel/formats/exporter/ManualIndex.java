@@ -337,15 +337,30 @@ public final class ManualIndex {
         && !(source.isDocBook() && vocabulary.isDocBook());
   }
 
-  /** Another vocabulary may number a step differently, so a reference to it must remain one. */
+  /**
+   * Another vocabulary may number a step differently, and only DocBook can state a number, so a
+   * reference to such a target must remain one.
+   */
   private void indexReferencedItems(NodeView holder) {
     for (PresentedText.Span span : presenter.presentNode(holder).text().spans()) {
       Link link = span.generated().link();
       Id target = link == null || link.isBroken() ? null : link.node();
-      if (target != null && Role.fromType(presenter.tree.getType(target)) == Role.ITEM) {
+      if (link != null
+          && target != null
+          && (Role.fromType(presenter.tree.getType(target)) == Role.ITEM
+              || (link.footnote() == null && losesStatedNumber(presenter.tree.getNode(target))))) {
         referencedNodes.add(target.toString());
       }
     }
+  }
+
+  /**
+   * Returns whether the export has no attribute for the {@code label} that numbers {@code node}.
+   */
+  boolean losesStatedNumber(NodeView node) {
+    return (vocabulary == Vocabulary.DITA || vocabulary == Vocabulary.S1000D)
+        && node.attributes().containsKey("label")
+        && !presenter.numberNode(node).name().isEmpty();
   }
 
   private void indexGaps(Id parent) {

@@ -78,8 +78,26 @@ final class PresentedElements {
       case ENTRY -> "entry";
       case ROWS -> type;
       case HIDDEN -> node.attributes().containsKey(Reserved.LABEL) ? Titles.DEFAULT_NAME : type;
-      case COMMENT, OTHER -> null;
+      case OTHER -> presenter.warnings.findLevelAttribute(node) == null ? null : selectBoxName();
+      case COMMENT -> null;
     };
+  }
+
+  /** S1000D has no attribute that makes a note count as a warning. */
+  private String selectBoxName() {
+    return switch (index.vocabulary) {
+      case S1000D -> "caution";
+      case DITA -> "note";
+      default -> "sidebar";
+    };
+  }
+
+  /** Gives {@code element} the attribute by which {@code node} is a warning, if there is one. */
+  void writeWarningLevel(NodeView node, XmlNode element) {
+    String level = presenter.warnings.findLevelAttribute(node);
+    if (level != null && index.vocabulary != Vocabulary.S1000D) {
+      element.setAttribute(index.vocabulary == Vocabulary.DITA ? "outputclass" : "role", level);
+    }
   }
 
   /** Returns the title, heading and notices with which the element {@code name} starts. */
@@ -91,8 +109,13 @@ final class PresentedElements {
         tree.isReferencedTopic(node)
             ? node.type().endsWith("map")
             : tree.isSection(node) || presentation.labelNode().equals(node.id());
-    if (hasTitle && !presentation.title().isEmpty()) {
+    // The text around a table or figure may name it by this number.
+    boolean statesNumber = presentation.role() != Role.SECTION && index.losesStatedNumber(node);
+    if (hasTitle && (statesNumber || !presentation.title().isEmpty())) {
       List<XmlNode> title = createInlineNodes(node, presentation.title(), scope);
+      if (statesNumber) {
+        title.add(XmlNode.createText(" [" + presentation.number() + " in the manual]"));
+      }
       nodes.add(
           name == null
               ? createBoldParagraph(title, scope)

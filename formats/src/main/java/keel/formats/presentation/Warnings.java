@@ -169,14 +169,29 @@ public final class Warnings {
   }
 
   private static boolean hasLevelAttribute(Map<String, String> attributes) {
-    return !attributes.isEmpty()
-        && LEVEL_ATTRIBUTES.stream()
+    return findLevelValue(attributes) != null;
+  }
+
+  /** Returns the value of the attribute that makes a paragraph, item or box a warning, or null. */
+  public @Nullable String findLevelAttribute(NodeView node) {
+    Role role = Role.fromType(node.type());
+    return role == Role.PARAGRAPH || role == Role.ITEM || BOX_TYPES.contains(node.type())
+        ? findLevelValue(node.attributes())
+        : null;
+  }
+
+  private static @Nullable String findLevelValue(Map<String, String> attributes) {
+    return attributes.isEmpty()
+        ? null
+        : LEVEL_ATTRIBUTES.stream()
             .map(name -> attributes.getOrDefault(name, ""))
-            .anyMatch(
+            .filter(
                 value ->
                     value.equals("restriction")
                         || value.equals(UNCLASSIFIED_BOX_ROLE)
-                        || SignalWords.isWarningLevel(SignalWords.findWordLevel(value)));
+                        || SignalWords.isWarningLevel(SignalWords.findWordLevel(value)))
+            .findFirst()
+            .orElse(null);
   }
 
   private static boolean hasSignalWord(String text) {
