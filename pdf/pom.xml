@@ -34,7 +34,7 @@
         <artifactId>maven-dependency-plugin</artifactId>
         <version>3.8.1</version>
         <executions>
-          <!-- Takes the faces of Face.java and their licences: 13 MB of 70 MB. -->
+          <!-- Takes the faces of Face.java and their licences: 14 MB of 70 MB. -->
           <execution>
             <id>unpack-fonts</id>
             <goals>
@@ -48,7 +48,7 @@
                   <groupId>net.sf.jasperreports</groupId>
                   <artifactId>jasperreports-fonts</artifactId>
                   <version>7.1.1</version>
-                  <includes>**/DejaVuSansCondensed*.ttf,**/DejaVuSansMono.ttf,**/dejavu/LICENSE</includes>
+                  <includes>**/DejaVuSansCondensed*.ttf,**/DejaVuSansMono*.ttf,**/dejavu/LICENSE</includes>
                   <fileMappers>
                     <org.codehaus.plexus.components.io.filemappers.FlattenFileMapper />
                   </fileMappers>

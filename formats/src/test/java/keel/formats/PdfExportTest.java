@@ -86,6 +86,22 @@ class PdfExportTest {
   }
 
   @Test
+  void tabOfAListingAdvancesToTheNextTabStop() throws IOException {
+    StringBuilder lines = new StringBuilder(" ".repeat(16) + "@\n");
+    for (int length = 0; length < 16; length++) {
+      lines.append("x".repeat(length)).append(length < 8 ? "\t<emphasis>\t</emphasis>" : "\t");
+      lines.append("@\n");
+    }
+
+    Sheets sheets = exportSheets(importBook("<programlisting>" + lines + "</programlisting>"));
+
+    assertThat(sheets.glyphs().stream().filter(glyph -> glyph.getUnicode().equals("@")))
+        .extracting(glyph -> Math.round(glyph.getX() - sheets.findGlyph("@").getX()))
+        .hasSize(17)
+        .containsOnly(0);
+  }
+
+  @Test
   void hasContentsBookmarksAndTheReleaseAndApprovalOnEachSheet() throws IOException {
     Document document =
         importBook(

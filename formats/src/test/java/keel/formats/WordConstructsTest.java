@@ -14,6 +14,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import keel.core.NodeContent;
 import keel.formats.importer.ImportedManual;
 import keel.formats.importer.TrackedChanges;
@@ -101,6 +103,56 @@ class WordConstructsTest {
                 + equation.replace("[", "<m:r><m:t>").replace("]", "</m:t></m:r>")
                 + "</m:oMath>"));
     assertThat(printManual(word.importFile(TrackedChanges.ACCEPT))).endsWith(" " + expected);
+  }
+
+  @Test
+  void symbolFieldIsVisibleOrReportedForEachAnsiCode() throws IOException {
+    List<String> paragraphs = new ArrayList<>();
+    for (int code = 1; code < 256; code++) {
+      paragraphs.add(
+          formatParagraph(
+              formatRun("5")
+                  + formatField("SYMBOL " + code + " \\f \"Arial\"", "")
+                      .replace("<w:r><w:fldChar w:fldCharType='separate'/></w:r>", "")
+                  + formatRun("10")));
+    }
+
+    ImportedManual manual = word.importBody(paragraphs.toArray(String[]::new));
+
+    List<String> texts = manual.root().children().stream().map(NodeContent::text).toList();
+    assertThat(texts).hasSize(255).allMatch(text -> text.matches("5\\P{Cc}+10"));
+    assertThat(texts.get(150 - 1)).isEqualTo("5–10");
+    assertThat(texts.get(137 - 1)).isEqualTo("5‰10");
+    assertThat(texts.get(129 - 1)).contains("not imported");
+  }
+
+  @Test
+  void bulletWithAMeaningStaysInAnEmptyParagraph() throws IOException {
+    ImportedManual manual =
+        word.addNumbering("bullet ✗")
+            .importBody(formatTable(formatCell("", "VG 220") + formatCell("", formatItem(0, ""))));
+
+    assertThat(printManual(manual)).contains("✗");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"del,ACCEPT,true", "del,ACCEPT,false", "ins,REJECT,true", "ins,REJECT,false"})
+  void referenceToARemovedStepNamesNoOtherStep(
+      String kind, TrackedChanges decision, boolean isBookmarkInside) throws IOException {
+    String bookmark = formatBookmark("_Ref1");
+    word.addNumbering("decimal %1.")
+        .writeFile(
+            formatItem(0, "Stop the pump."),
+            isBookmarkInside ? "" : bookmark,
+            formatParagraph(
+                (isBookmarkInside ? bookmark : "")
+                    + "<w:%1$s>%2$s</w:%1$s>".formatted(kind, formatRun("Open the bypass.")),
+                WordFixture.formatNumbering(1, 0) + "<w:rPr><w:%s/></w:rPr>".formatted(kind)),
+            formatItem(0, "Open the drain."),
+            formatItem(0, formatRun("Repeat step ") + formatField("REF _Ref1 \\r \\h", "2")));
+
+    assertThat(word.importFile(decision).warnings())
+        .anyMatch(warning -> warning.contains("has no target"));
   }
 
   @Test

@@ -19,6 +19,9 @@ enum Face {
   ITALIC("DejaVuSansCondensed-Oblique"),
   BOLD_ITALIC("DejaVuSansCondensed-BoldOblique"),
   MONOSPACE("DejaVuSansMono"),
+  MONOSPACE_BOLD("DejaVuSansMono-Bold"),
+  MONOSPACE_ITALIC("DejaVuSansMono-Oblique"),
+  MONOSPACE_BOLD_ITALIC("DejaVuSansMono-BoldOblique"),
   CJK("NotoSansSC-Regular");
 
   private record Metrics(TrueTypeFont font, Map<Integer, Double> widthsByCodePoint) {}
@@ -55,11 +58,21 @@ enum Face {
   }
 
   Face toBold() {
-    return this == ITALIC || this == BOLD_ITALIC ? BOLD_ITALIC : BOLD;
+    return switch (this) {
+      case REGULAR, BOLD, CJK -> BOLD;
+      case ITALIC, BOLD_ITALIC -> BOLD_ITALIC;
+      case MONOSPACE, MONOSPACE_BOLD -> MONOSPACE_BOLD;
+      case MONOSPACE_ITALIC, MONOSPACE_BOLD_ITALIC -> MONOSPACE_BOLD_ITALIC;
+    };
   }
 
   Face toItalic() {
-    return this == BOLD || this == BOLD_ITALIC ? BOLD_ITALIC : ITALIC;
+    return switch (this) {
+      case REGULAR, ITALIC, CJK -> ITALIC;
+      case BOLD, BOLD_ITALIC -> BOLD_ITALIC;
+      case MONOSPACE, MONOSPACE_ITALIC -> MONOSPACE_ITALIC;
+      case MONOSPACE_BOLD, MONOSPACE_BOLD_ITALIC -> MONOSPACE_BOLD_ITALIC;
+    };
   }
 
   /** Returns this face if it has a glyph for {@code codePoint}, else a fallback that has one. */

@@ -46,7 +46,8 @@ final class Formatter {
       fonts.append(
           "<font embed-url='font:/%1$s.ttf' kerning='no' advanced='%2$b'><font-triplet name='%1$s' style='normal' weight='400'/>"
               .formatted(face, hasComplexScript));
-      if (face != Face.MONOSPACE && face != Face.CJK) { // The family of the text in SVG pictures.
+      // The family of the text in SVG pictures.
+      if (face.toBold().toItalic() == Face.BOLD_ITALIC && face != Face.CJK) {
         fonts.append(
             "<font-triplet name='any' style='%s' weight='%d'/>"
                 .formatted(

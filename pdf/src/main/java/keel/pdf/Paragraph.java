@@ -22,6 +22,9 @@ final class Paragraph {
   /** In em. */
   private static final double ACCENT_HEIGHT = 0.2;
 
+  /** The columns between tab stops, as in a browser. */
+  private static final int TAB_WIDTH = 8;
+
   private static final char ZERO_WIDTH_SPACE = '\u200B';
   private static final Set<String> LINK_SCHEMES = Set.of("http", "https", "mailto");
 
@@ -75,6 +78,9 @@ final class Paragraph {
   private final Pictures pictures;
   private final List<Run> runs = new ArrayList<>();
   private double nextAccentRise;
+
+  /** The characters since the last line break, without combining marks. */
+  private int columnIndex;
 
   Paragraph(List<Element> content, Face face, Pictures pictures) {
     this.face = face;
@@ -207,7 +213,11 @@ final class Paragraph {
   }
 
   private void addText(String text, Format format) {
-    for (int codePoint : text.replace("\t", "    ").codePoints().toArray()) {
+    for (int codePoint : text.codePoints().toArray()) {
+      if (codePoint == '\t') {
+        addText(" ".repeat(TAB_WIDTH - columnIndex % TAB_WIDTH), format);
+        continue;
+      }
       Face fallback = codePoint == '\n' ? format.face : format.face.findFaceWith(codePoint);
       if (fallback != null) {
         Format shown = fallback == format.face ? format : format.withFace(fallback);
@@ -215,12 +225,14 @@ final class Paragraph {
           shown = shown.raiseAccent(nextAccentRise);
           nextAccentRise += ACCENT_HEIGHT;
         } else if (Character.getType(codePoint) != Character.NON_SPACING_MARK) {
+          columnIndex = codePoint == '\n' ? 0 : columnIndex + 1;
           nextAccentRise = SHORT_LETTERS.indexOf(codePoint) >= 0 ? 0 : ACCENT_HEIGHT;
         }
         getRun(shown).appendCodePoint(codePoint);
       } else if (Face.isMissing(codePoint)) {
         addText(Face.formatMissingCharacter(codePoint), format.toAlert());
       } else if (Character.isWhitespace(codePoint)) {
+        columnIndex++;
         getRun(format).append(' ');
       }
     }

@@ -168,10 +168,7 @@ final class BlockReader {
       }
       marker = null;
     }
-    if (marker != null
-        && !marker.symbol().isEmpty()
-        && styleType.isEmpty()
-        && !paragraph.collectText().isEmpty()) {
+    if (marker != null && !marker.symbol().isEmpty() && styleType.isEmpty()) {
       content.addText(marker.symbol() + " ", List.of());
     }
     inlineReader.readParagraph(paragraph, content);

@@ -123,10 +123,15 @@ final class Fields {
               .parseInteger("val", dropDown.getChild("default").parseInteger("val", 0));
       return index >= 0 && index < entries.size() ? entries.get(index).getValue() : "";
     } else if (field.type.equals("SYMBOL") && getToken(field, 1).matches("[1-9][0-9]{0,3}")) {
-      return Symbols.decodeText(
-          Character.toString(Integer.parseInt(getToken(field, 1))),
-          getSwitchValue(field, "\\f"),
-          conversion.report);
+      String symbol =
+          Symbols.decodeCode(
+              Integer.parseInt(getToken(field, 1)),
+              getSwitchValue(field, "\\f"),
+              field.tokens.contains("\\u"),
+              conversion.report);
+      if (symbol != null) {
+        return symbol;
+      }
     } else if (field.type.equals("MACROBUTTON") && field.tokens.size() > 2) {
       return String.join(" ", field.tokens.subList(2, field.tokens.size()));
     } else if (INVISIBLE_TYPES.contains(field.type)) {

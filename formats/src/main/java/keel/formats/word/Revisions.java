@@ -92,8 +92,15 @@ final class Revisions {
         children.addAll(listMathArguments(resolved));
       } else if (child.name().equals("p")
           && hasRemovedMarker(child.getChild("pPr").getChild("rPr"))) {
+        // A reference to a paragraph that is removed whole must not name the next one.
+        boolean isEmptied =
+            resolved.collectText().isEmpty()
+                && resolved.children().size() < child.children().size();
+        while (isEmptied && !children.isEmpty() && isBookmark(children.getLast())) {
+          children.removeLast();
+        }
         resolved.children().stream()
-            .filter(content -> !content.name().equals("pPr"))
+            .filter(content -> !content.name().equals("pPr") && !(isEmptied && isBookmark(content)))
             .forEach(joinedContent::add);
       } else if (child.name().equals("p")) {
         joinedContent.addAll(resolved.children());
@@ -112,6 +119,10 @@ final class Revisions {
     }
     flushContent(joinedContent, children);
     return element.withChildren(children);
+  }
+
+  private static boolean isBookmark(WordElement element) {
+    return element.name().equals("bookmarkStart");
   }
 
   private boolean isRemovedMathObject(WordElement element) {

@@ -1,6 +1,8 @@
 package keel.formats.word;
 
+import java.nio.charset.Charset;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /** Converts text in a symbol font, where "m" may be drawn as "µ", to Unicode. */
 final class Symbols {
@@ -19,11 +21,28 @@ final class Symbols {
 
   private Symbols() {}
 
+  /**
+   * Returns the character of a SYMBOL field, or null if it has none that can be shown. In a text
+   * font, a {@code code} below 256 is of the ANSI code page unless {@code isUnicode}.
+   */
+  static @Nullable String decodeCode(
+      int code, String font, boolean isUnicode, ImportReport report) {
+    String text = decodeText(Character.toString(code), font, report);
+    if (!Character.isISOControl(text.charAt(0))) {
+      return text;
+    }
+    String ansi = new String(new byte[] {(byte) code}, Charset.forName("windows-1252"));
+    return isUnicode || Character.isISOControl(ansi.charAt(0)) || ansi.equals("\uFFFD")
+        ? null
+        : ansi;
+  }
+
   /** A character without an equivalent becomes U+FFFD, with a warning. */
   static String decodeText(String text, String font, ImportReport report) {
     String name = font.toLowerCase(Locale.ROOT).replace(" ", "").replace("symbolmt", "symbol");
     boolean isSymbolFont =
-        name.equals("symbol") || name.startsWith("wingdings") || name.equals("webdings");
+        name.matches(
+            "symbol|wingdings.*|webdings|(itc)?zapfdingbats|monotypesorts|marlett|(amg)?gdt");
     char[] units = text.toCharArray();
     for (int index = 0; index < units.length; index++) {
       int code = units[index] & 0xFF;
