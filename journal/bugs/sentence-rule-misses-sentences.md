@@ -8,3 +8,4 @@
 - **Still open:** "press. Steel" and "oil. Add" have the same shape, and "press" is both a word and an abbreviation. The merge rules require a conflict across the first, and forbid one across the second, so no rule on the text alone can keep both.
   Ending a sentence only after a listed *word* was not built: in third-party manuals, 3,946 lowercase words of 1,259 kinds had a stop before a capitalized word. Of those that are short or have such a shape, only "vs" and "etc" were abbreviations.
 - **Test:** `SentenceMergeTest`.
+- **Cost:** An independent tester (a model) showed that whole words ("gulv", "aktiv") and unlisted units ("ltr") have these shapes too. Changes on their two sides are then a needless, listed conflict. That stays: no list of such words is complete, and the opposite error combines two values silently.

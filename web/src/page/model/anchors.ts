@@ -3,9 +3,6 @@ import type { NodeId } from "../../api/types";
 import { findTextHost, type PageModel, type PageNode } from "./page-model";
 import { findRanges, sliceRuns, type Run, type TextRange } from "./runs";
 
-/** This long after a change beside the caret, the user has seen it. */
-export const REACTION_MILLIS = 3000;
-
 export interface Field {
   node: NodeId;
   field: "label" | "text";
