@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import keel.core.ByteReader;
@@ -86,12 +87,14 @@ public final class AccessControl {
    * Starts {@code links}, whose other frames and events go to {@code listener}.
    *
    * @param sightingMillis as {@link keel.replication.engine.Replicator#getSightingMillis}
+   * @param gossipLinks as {@link keel.replication.engine.Replicator#drawGossipLink}
    */
   @SuppressWarnings("FutureReturnValueIgnored") // The transport retries until it has a key.
   public void startTransport(
       NettyTransport links,
       LinkListener listener,
       ToLongFunction<Link> sightingMillis,
+      Supplier<@Nullable Link> gossipLinks,
       String deviceName) {
     transport = links;
     AccessGossip started =
@@ -112,7 +115,7 @@ public final class AccessControl {
       files.setPendingState(state);
       worker.execute(this::writeFiles);
     }
-    started.schedulePeriodicExchange();
+    started.schedulePeriodicExchange(gossipLinks);
   }
 
   /** Returns why this device was last refused, in any run, or null if it was admitted since. */

@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import keel.core.ByteReader;
 import keel.core.ByteWriter;
@@ -191,17 +192,20 @@ final class AccessGossip implements LinkListener {
     transport.listOpenLinks().keySet().forEach(link -> sendFrame(link, frame));
   }
 
-  /** Sends the roster to one random neighbour at intervals, which spreads the last sightings. */
-  void schedulePeriodicExchange() {
+  /**
+   * Sends the roster on a link from {@code gossipLinks} at intervals, which spreads the last
+   * sightings. Across an idle link, only the gossip of addresses carries them.
+   */
+  void schedulePeriodicExchange(Supplier<@Nullable Link> gossipLinks) {
     ThreadLocalRandom random = ThreadLocalRandom.current();
     scheduleTask(
         () -> {
-          schedulePeriodicExchange();
-          List<Link> links = List.copyOf(transport.listOpenLinks().keySet());
-          if (!links.isEmpty()) {
-            sendSightings(links.get(random.nextInt(links.size())));
-            exchangeCount++;
+          schedulePeriodicExchange(gossipLinks);
+          Link link = gossipLinks.get();
+          if (link != null) {
+            sendSightings(link);
           }
+          exchangeCount += transport.listOpenLinks().isEmpty() ? 0 : 1;
           if (exchangeCount >= EXCHANGES_PER_SAVE || control.hasUnsavedFiles()) {
             exchangeCount = 0;
             control.saveRoster();

@@ -52,6 +52,9 @@ final class MissingMembers {
   /** About the time until all peers know of a new link between two trees. */
   private static final long DEFERRAL_MILLIS = 1500;
 
+  /** After a change of root, a large tree needs about this long to report all of its devices. */
+  private static final long REBUILD_MILLIS = 3000;
+
   static final long MAX_INTERVAL_MILLIS = 300_000;
 
   private final Context context;
@@ -72,6 +75,20 @@ final class MissingMembers {
   private @Nullable Member deferred;
 
   private long redialMillis = Member.NEVER;
+
+  /** The far member that was last dialed again. */
+  private @Nullable Member redialed;
+
+  private int previousKeyCount;
+
+  /** The latest time at which the tree gained or lost more than a small group at once. */
+  private long resizeMillis = Member.NEVER;
+
+  /** The latest time at which it gained as many, and had several zones. */
+  private long zoneJoinMillis = Member.NEVER;
+
+  /** The latest time at which this peer had a responsive far link in the tree, or was a standby. */
+  private long crossingMillis = Member.NEVER;
 
   MissingMembers(
       Context context,
@@ -99,6 +116,31 @@ final class MissingMembers {
     }
     severalZonesMillis = reachable.hasSeveralZones() ? now : severalZonesMillis;
     farLinkMillis = context.neighbors.stream().anyMatch(Connection::isFar) ? now : farLinkMillis;
+    if (tree.isCrossingPeer()
+        || context.neighbors.stream()
+            .anyMatch(other -> other.isFar() && other.isInTree() && !other.isSuspect())) {
+      crossingMillis = now;
+    }
+  }
+
+  /** Call it after each update of the reachable set. */
+  void updateTreeSize() {
+    int growth = reachable.getKeyCount() - previousKeyCount;
+    if (Math.abs(growth) > SMALL_GROUP_KEY_COUNT) {
+      resizeMillis = context.getMillis();
+      zoneJoinMillis = growth > 0 && reachable.hasSeveralZones() ? resizeMillis : Member.NEVER;
+    }
+    previousKeyCount = reachable.getKeyCount();
+  }
+
+  /** Returns whether most missing members are probably linked, and only not yet reported. */
+  boolean isTreeRebuilding() {
+    return context.getMillis() - resizeMillis < REBUILD_MILLIS;
+  }
+
+  /** Returns whether that is so because a far link has joined two trees. */
+  private boolean isZoneJoining() {
+    return context.getMillis() - zoneJoinMillis < REBUILD_MILLIS;
   }
 
   private boolean isAbsent(Member member) {
@@ -145,9 +187,14 @@ final class MissingMembers {
       return false;
     }
     long now = context.getMillis();
-    if (hasRouteOut()
+    boolean hasWaited =
+        now >= redialMillis
+            && now < redialMillis + FAR_DEADLINE_MILLIS
+            && (member == redialed || !isZoneJoining());
+    if (tree.isCrossingPeer()
+        || now - crossingMillis < 2 * FAR_DEADLINE_MILLIS
         || !isLargeGroup()
-        || (now >= redialMillis && now < redialMillis + FAR_DEADLINE_MILLIS)) {
+        || hasWaited) {
       return true;
     }
     if (deferred == null) {
@@ -160,10 +207,13 @@ final class MissingMembers {
   /** Returns, once, the member whose link {@link #admitLink} has deferred, if it is now needed. */
   @Nullable Member takeDeferredMember() {
     Member member = deferred;
-    if (member == null || context.getMillis() < redialMillis) {
+    long now = context.getMillis();
+    if (member == null || now < redialMillis + (isZoneJoining() ? REBUILD_MILLIS : 0)) {
       return null;
     }
     deferred = null;
+    redialed = member;
+    redialMillis = now;
     return isMissing(member) ? member : null;
   }
 
@@ -187,18 +237,20 @@ final class MissingMembers {
         .sorted(Member.CONTACT_ORDER)
         .limit(MAX_TIMED_CONTACT_COUNT)
         .filter(this::isDue)
+        .filter(member -> !isTreeRebuilding() || mayBeFar(member) || isOverdue(member))
         .sorted(Comparator.comparingLong(member -> member.dialedMillis))
         .toList();
   }
 
   /** Returns whether a due contact must be dialed now, even beside another probe. */
   boolean isOverdue(Member contact) {
-    long deadlineMillis =
-        contact.wasFar || contact.isGiven || contact.wasGiven
-            ? FAR_DEADLINE_MILLIS
-            : NEAR_DEADLINE_MILLIS;
+    long deadlineMillis = mayBeFar(contact) ? FAR_DEADLINE_MILLIS : NEAR_DEADLINE_MILLIS;
     return context.getMillis() - Math.max(contact.dialedMillis, contact.absentMillis)
         >= deadlineMillis;
+  }
+
+  private static boolean mayBeFar(Member contact) {
+    return contact.wasFar || contact.isGiven || contact.wasGiven;
   }
 
   private boolean isDue(Member contact) {

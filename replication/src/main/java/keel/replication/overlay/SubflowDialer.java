@@ -7,6 +7,7 @@ import keel.replication.wire.Connection;
 import keel.replication.wire.Connection.State;
 import keel.replication.wire.Context;
 import keel.replication.wire.MessageType;
+import keel.replication.wire.StallMeter;
 import keel.replication.wire.Subflows;
 import keel.replication.wire.Tuning;
 
@@ -19,9 +20,6 @@ public final class SubflowDialer {
   private static final int SUBFLOW_COUNT = Integer.getInteger("keel.replication.subflows", 8);
 
   private static final long MAX_QUEUE_MILLIS = 150;
-
-  /** Peers that stall this much measure near links as long, and cannot use a faster one. */
-  private static final long MAX_ALLOWANCE_MILLIS = 1000;
 
   private static final long REDIAL_MILLIS = 15_000;
 
@@ -48,7 +46,7 @@ public final class SubflowDialer {
           && !primary.isSuspect()
           && primary.hasLargeTransfer()
           && isDistant(primary)
-          && primary.getAllowanceMillis() < MAX_ALLOWANCE_MILLIS
+          && primary.getAllowanceMillis() < StallMeter.OVERLOADED_ALLOWANCE_MILLIS
           && now >= primary.subflowDialMillis + REDIAL_MILLIS) {
         primary.subflowDialMillis = now;
         for (int count = primary.subflows.getCount(); count < SUBFLOW_COUNT; count++) {

@@ -9,6 +9,9 @@ public final class StallMeter {
   /** The longest allowance, also for both ends of a link together. */
   public static final int MAX_ALLOWANCE_MILLIS = 3000;
 
+  /** From this allowance on, near links are measured as long. */
+  public static final int OVERLOADED_ALLOWANCE_MILLIS = 1000;
+
   /** The timeouts have room for shorter stalls. */
   private static final long MIN_STALL_MILLIS = Tuning.POLL_MILLIS;
 
@@ -30,6 +33,10 @@ public final class StallMeter {
     if (lateMillis >= MIN_STALL_MILLIS && lateMillis < Tuning.MAX_ROUND_TRIP_MILLIS) {
       currentMaxMillis = Math.max(currentMaxMillis, lateMillis);
     }
+  }
+
+  public boolean isOverloaded() {
+    return getAllowanceMillis() >= OVERLOADED_ALLOWANCE_MILLIS;
   }
 
   /** Returns twice the longest recent stall, since the next may be longer; usually 0. */

@@ -235,6 +235,19 @@ class SitesTest {
   }
 
   @Test
+  void idleFarLinkIsNotDrawnForTheGossipOfDevices() {
+    SimulatedSites sites = new SimulatedSites(1, 1, 1, new AccessLink(1, 700));
+    SimulatedPeer laptop = sites.cluster.peers.getLast();
+    sites.network.runFor(60_000);
+    assertThat(sites.cluster.peers).allMatch(peer -> peer.replicator.drawGossipLink() == null);
+
+    laptop.makeEdit(30);
+    sites.network.runFor(3000);
+
+    assertThat(laptop.replicator.drawGossipLink()).isIn(laptop.listOpenLinks());
+  }
+
+  @Test
   void uploadSurvivesTheResetOfItsSubflows() {
     // 1.5 times the time that the remaining 4.3 MB need.
     resetSubflowsOfAnUpload(6450);
