@@ -107,3 +107,24 @@ for (const firstSender of ["cutting", "pasting"]) {
     expect((await peer.api.getNode(original)).state).toBe("live");
   });
 }
+
+test("after an undone paste and a reload, a paste moves the step", async ({ openSection }) => {
+  const section = await openSection(PROCEDURE);
+  const { page, peer } = section;
+  const original = await peer.findNodeId("Lock");
+  await section.selectText("|Lock", "|Open");
+  const clipboard = await sendClipboardEvent(page, "cut", {});
+  for (const action of ["paste", "undo"]) {
+    await waitUntilSaved(page);
+    await ACTIONS[action]!(page, clipboard);
+  }
+  await waitUntilSaved(page);
+  await page.reload();
+
+  await ACTIONS.paste!(page, clipboard);
+
+  await expectTexts(page, ["Lock", "Stop", "Open"]);
+  const { state } = await peer.api.getNode(original);
+  test.fail(true, "Only the tab that undid the paste resumes the cut.");
+  expect(state).toBe("live");
+});
