@@ -16,5 +16,6 @@
 - **The wrong guess** was that a merge is safe if the next deletion is refused. Selecting, deleting and typing are one correction, planned on the text that its user saw. No key tells where it ends, so a merge or a refusal inside it applies a part of it to another text.
   The delay is less bad: it gives a listed conflict with both values whole.
 - **Also open:** The merge at 15 s has the same fault. If Ann has moved the caret in one paragraph for that long, without a pause of 3 s, her next keys change text that she has not seen: two Backspaces cut Ben's 125 to "1", with no conflict. Without that merge, the peer's own at 60 s would do the same.
+  So does the merge at a pause, which needs only 1 s once an edit is 6.5 s old.
 - **A fix needs** the keys after a merge to apply to the version that their user saw, until they pause, so that the result is a conflict. Keeping the cursor is the nearest attempt; see [phrase-continues-in-other-side.md](phrase-continues-in-other-side.md).
-- **Tests:** In `typing-bursts.spec.ts`, the two tests "a user who only…" and "Backspace after a caret key cuts no number that was deferred for 15 s" are expected to fail. The four tests beside them have the rows of the table, and pass.
+- **Tests:** In `typing-bursts.spec.ts`, the two tests "a user who only…", "Backspace after a caret key…" and "Backspace after a pause of 1 s…" are expected to fail. The four tests beside them have the rows of the table, and pass.

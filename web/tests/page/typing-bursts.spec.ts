@@ -536,6 +536,22 @@ test("Backspace after a caret key cuts no number that was deferred for 15 s", as
   expect(values).toContain("Torque to 125");
 });
 
+test("Backspace after a pause of 1 s cuts no number that was due", async ({
+  openRemoteTypists,
+}) => {
+  const [ann, bo] = await openRemoteTypists("Torque to 40");
+  await deferReplacements([ann, bo], "|Torque to 40", { 40: "125" });
+  await advanceClock(ann.page, 1100);
+  await expectTexts(ann.page, ["Torque to 125"]);
+
+  await pressKeysAfterRenewals(ann.page, ["End", "Backspace", "Backspace"]);
+
+  const values = [await ann.readSectionText(), ...(await ann.listSides())];
+  expect(values, "the known symptom").toEqual(["Torque to 1"]);
+  test.fail();
+  expect(values).toContain("Torque to 125");
+});
+
 test("a deletion of several words and their replacement stay in one side", async ({
   openRemoteTypists,
 }) => {
