@@ -156,6 +156,34 @@ class WordConstructsTest {
   }
 
   @Test
+  void bookmarkFromARemovedStepIntoTheNextOneNamesThatStep() throws IOException {
+    word.addNumbering("decimal %1.")
+        .writeFile(
+            formatItem(0, "Stop the pump."),
+            formatParagraph(
+                "<w:bookmarkStart w:id='1' w:name='_Ref1'/><w:ins>%s</w:ins>"
+                    .formatted(formatRun("Tag it.")),
+                WordFixture.formatNumbering(1, 0) + "<w:rPr><w:ins/></w:rPr>"),
+            formatItem(0, formatRun("Drain the line.") + "<w:bookmarkEnd w:id='1'/>"),
+            formatItem(0, formatRun("Repeat step ") + formatField("REF _Ref1 \\r \\h", "3")));
+
+    assertThat(printManual(word.importFile(TrackedChanges.REJECT)))
+        .containsIgnoringCase("Repeat step 2");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"GDT", "AMGDT"})
+  void toleranceFontKeepsItsDigitsAndReportsItsSymbols(String font) throws IOException {
+    ImportedManual manual =
+        word.importBody(
+            formatParagraph(
+                formatRun("n25.4 A", "<w:rFonts w:ascii='%1$s' w:hAnsi='%1$s'/>".formatted(font))));
+
+    assertThat(manual.root().children().getFirst().text()).isEqualTo("\uFFFD25.4 A");
+    assertThat(manual.warnings()).anyMatch(warning -> warning.contains(font));
+  }
+
+  @Test
   void coveredCellIsNotCounted() throws IOException {
     String number = formatItem(0, "");
     ImportedManual manual =

@@ -2,6 +2,8 @@ package keel.formats.word;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -27,6 +29,9 @@ final class Revisions {
   private final List<String> examples = new ArrayList<>();
   private int changeCount;
 
+  /** The ids of the current part's bookmarks that enclose text which is not removed. */
+  private final Set<String> keptBookmarkIds = new HashSet<>();
+
   /** If {@code decision} is null, {@link #reportChanges} fails for any change. */
   Revisions(@Nullable TrackedChanges decision) {
     this.decision = decision;
@@ -36,7 +41,34 @@ final class Revisions {
   WordElement resolveChanges(WordElement root) {
     int previousCount = changeCount;
     countChanges(root);
-    return changeCount == previousCount ? root : resolveElement(root);
+    if (changeCount == previousCount) {
+      return root;
+    }
+    keptBookmarkIds.clear();
+    collectKeptBookmarks(root, false, 0, new HashMap<>());
+    return resolveElement(root);
+  }
+
+  /** Returns {@code textCount} plus the number of kept text elements in {@code element}. */
+  private int collectKeptBookmarks(
+      WordElement element, boolean isInRemoved, int textCount, Map<String, Integer> startCounts) {
+    String id = element.getAttribute("id");
+    int count = textCount;
+    switch (element.name()) {
+      case "bookmarkStart" -> startCounts.put(id, count);
+      case "bookmarkEnd" -> {
+        if (startCounts.getOrDefault(id, count) < count) {
+          keptBookmarkIds.add(id);
+        }
+      }
+      case "t", "delText" -> count += isInRemoved ? 0 : 1;
+      default -> {
+        for (WordElement child : element.children()) {
+          count = collectKeptBookmarks(child, isInRemoved || isRemoved(child), count, startCounts);
+        }
+      }
+    }
+    return count;
   }
 
   void reportChanges(Path file, ImportReport report) throws PendingChangesException {
@@ -96,11 +128,17 @@ final class Revisions {
         boolean isEmptied =
             resolved.collectText().isEmpty()
                 && resolved.children().size() < child.children().size();
-        while (isEmptied && !children.isEmpty() && isBookmark(children.getLast())) {
-          children.removeLast();
+        for (int index = children.size() - 1;
+            isEmptied && index >= 0 && children.get(index).name().equals("bookmarkStart");
+            index--) {
+          if (isEmptyBookmark(children.get(index))) {
+            children.remove(index);
+          }
         }
         resolved.children().stream()
-            .filter(content -> !content.name().equals("pPr") && !(isEmptied && isBookmark(content)))
+            .filter(
+                content ->
+                    !content.name().equals("pPr") && !(isEmptied && isEmptyBookmark(content)))
             .forEach(joinedContent::add);
       } else if (child.name().equals("p")) {
         joinedContent.addAll(resolved.children());
@@ -121,8 +159,9 @@ final class Revisions {
     return element.withChildren(children);
   }
 
-  private static boolean isBookmark(WordElement element) {
-    return element.name().equals("bookmarkStart");
+  private boolean isEmptyBookmark(WordElement element) {
+    return element.name().equals("bookmarkStart")
+        && !keptBookmarkIds.contains(element.getAttribute("id"));
   }
 
   private boolean isRemovedMathObject(WordElement element) {

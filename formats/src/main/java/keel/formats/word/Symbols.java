@@ -41,13 +41,15 @@ final class Symbols {
   static String decodeText(String text, String font, ImportReport report) {
     String name = font.toLowerCase(Locale.ROOT).replace(" ", "").replace("symbolmt", "symbol");
     boolean isSymbolFont =
-        name.matches(
-            "symbol|wingdings.*|webdings|(itc)?zapfdingbats|monotypesorts|marlett|(amg)?gdt");
+        name.matches("symbol|wingdings.*|webdings|(itc)?zapfdingbats|monotypesorts|marlett");
+    // Only the lower-case letters of these fonts are tolerance symbols.
+    boolean isToleranceFont = name.matches("(am)?gdt");
     char[] units = text.toCharArray();
     for (int index = 0; index < units.length; index++) {
       int code = units[index] & 0xFF;
       if (units[index] - code == PRIVATE_USE_OFFSET
-          || (isSymbolFont && units[index] == code && code > ' ')) {
+          || (isSymbolFont && units[index] == code && code > ' ')
+          || (isToleranceFont && units[index] >= 'a' && units[index] <= 'z')) {
         units[index] = decodeCharacter(code, name);
         if (units[index] == '\uFFFD') {
           report.addWarning(
