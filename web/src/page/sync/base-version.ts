@@ -1,7 +1,7 @@
 /** The version that an intent's user saw: for each site, the id of its latest edit. */
 import type { NodeId } from "../../api/types";
-import type { PageModel, PageNode } from "../model/page-model";
-import type { Intent } from "./intents";
+import { findTable, type PageModel, type PageNode } from "../model/page-model";
+import { getTextNode, type Intent } from "./intents";
 
 const getSite = (id: string) => id.split("-")[0];
 const getCounter = (id: string) => parseInt(id.split("-")[1]!, 36);
@@ -9,7 +9,7 @@ const getCounter = (id: string) => parseInt(id.split("-")[1]!, 36);
 /** These intents have a base version, as do the operations `move` and `delete`. */
 export const VERSIONED_KINDS = new Set<Intent["kind"]>(["insert", "splitText", "joinText"]);
 
-/** Gives the structural intents of a session their base versions. */
+/** Gives the structural intents of a session, and those in a table, their base versions. */
 export class BaseVersions {
   private pageVersion: string | undefined;
 
@@ -25,6 +25,9 @@ export class BaseVersions {
     if (VERSIONED_KINDS.has(intent.kind) || operation?.op === "move") {
       intent.baseVersion = this.pageVersion;
     }
+    // The version says which rows and columns of a merged cell the new value is for.
+    const textNode = getTextNode(intent);
+    if (textNode && findTable(model, textNode)) intent.baseVersion = this.pageVersion;
     if (intent.kind === "table") {
       const scope = intent.command.command === "deleteRow" ? intent.command.row : intent.table;
       const scopes = [scope, ...(intent.command.otherTables ?? []).map(({ table }) => table)];

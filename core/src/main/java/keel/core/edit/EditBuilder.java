@@ -217,7 +217,7 @@ public final class EditBuilder {
     conditions.recordChanges();
     OrderRecorder.recordOrder(edit, operations, conditions, this::finishTexts);
     reversals.removeOutdatedRecords();
-    slots.recordSlots(operations, this::finishTexts);
+    slots.recordSlots(operations, baseVersion, this::finishTexts);
   }
 
   /** As after a concurrent edit, the undo of this one leaves the splits. */
@@ -534,7 +534,7 @@ public final class EditBuilder {
       int size = editSizes.get(index);
       List<Inverse> steps =
           inverses.subList(end - size, end).stream().filter(remaining::contains).toList();
-      slots.addUndoneSlots(steps);
+      slots.addUndoneEdit(editIds.get(index), steps);
       reversals.startReversal(editIds.get(index), steps);
       applied.addAll(revertEdit(steps).reversed());
       reversals.finishReversal();
@@ -554,7 +554,10 @@ public final class EditBuilder {
     MergedCells mergedCells = new MergedCells(edit, workspace.view());
     List<Inverse> changes = new ArrayList<>(inverses);
     changes.removeIf(
-        each -> each instanceof Inverse.RevertEntry change && Inverse.isReadByUndo(change.entry()));
+        each ->
+            each instanceof Inverse.RevertEntry change
+                && (change.entry() instanceof Entry.SlotRecord
+                    || Inverse.isReadByUndo(change.entry())));
     List<Inverse> steps =
         new RenewedEntries(edit.nodes)
             .removeOutdatedRenewals(mergedCells.skipUnsafeTables(changes));

@@ -13,6 +13,7 @@ import java.util.TreeSet;
 import keel.core.DocumentView;
 import keel.core.Id;
 import keel.core.Operation;
+import keel.core.edit.context.BaseVersion;
 import keel.core.edit.context.EditContext;
 import keel.core.paragraph.NodeViews;
 import keel.core.state.Entry.SlotRecord;
@@ -41,6 +42,7 @@ final class SlotRecorder {
   private final EditContext edit;
   private final DocumentView view;
   private final TableSummaries tables;
+  private final SeenSlots seenSlots;
 
   /** The slots to which the undone edits had extended a span. */
   private final Set<Slot> undoneSlots = new HashSet<>(0);
@@ -49,18 +51,26 @@ final class SlotRecorder {
     this.edit = edit;
     this.view = view;
     this.tables = tables;
+    seenSlots = new SeenSlots(edit, view);
   }
 
-  void addUndoneSlots(List<Inverse> inverses) {
+  void addUndoneEdit(@Nullable Id editId, List<Inverse> inverses) {
+    seenSlots.addUndoneEdit(editId, inverses);
     for (Inverse inverse : inverses) {
-      if (inverse instanceof Inverse.RevertEntry(long row, SlotRecord record, _)) {
+      if (inverse instanceof Inverse.RevertEntry(long row, SlotRecord record, _)
+          && record.entry() != row) {
         undoneSlots.add(new Slot(edit.sites.unpack(row), record.columns()));
       }
     }
   }
 
-  /** Call it after {@code operations}. It runs {@code textFinisher} before it reads a text. */
-  void recordSlots(List<Operation> operations, Runnable textFinisher) {
+  /**
+   * Call it after {@code operations}. It runs {@code textFinisher} before it reads a text.
+   *
+   * @param base what the author saw, or null for the present state
+   */
+  void recordSlots(List<Operation> operations, @Nullable BaseVersion base, Runnable textFinisher) {
+    seenSlots.base = base;
     NodeSource before = edit.nodes.createSourceBeforeTransaction();
     if (!operations.isEmpty() && operations.stream().allMatch(each -> isPin(each, before))) {
       return; // Pins change no slot. A command saves many edits of them, and then has the records.
@@ -184,20 +194,18 @@ final class SlotRecorder {
       }
       List<SlotRecord> earlier = presentRecords.listContentRecords(cell);
       if (SpanIds.mayBeSpan(entry)) {
-        Set<Id> formerRows = new HashSet<>(former.rows);
-        edit.insertEntry(
-            entry.id,
+        SeenSlots.Area area = seenSlots.findChosenArea(former, cell);
+        SlotRecord record =
             new SlotRecord(
                 edit.createId(),
                 Status.COVERED,
                 entry.id,
                 cell.hashSpan(),
                 cell.hashContent(),
-                SpanIds.formatIds(cell.columns.stream().filter(former.columns::contains).toList()),
-                cell.rows.stream()
-                    .filter(formerRows::contains)
-                    .mapToLong(edit.sites::pack)
-                    .toArray()));
+                SpanIds.formatIds(area.columns()),
+                area.rows().stream().mapToLong(edit.sites::pack).toArray());
+        edit.insertEntry(entry.id, record);
+        edit.inverses.add(new Inverse.RevertEntry(entry.id, record, true));
       }
       earlier.forEach(record -> edit.removeEntry(record.entry(), record.id()));
     }
@@ -230,6 +238,7 @@ final class SlotRecorder {
             && (!former.hasSameEntries(cell) || changedCells.contains(cell))) {
           SlotRecords.listRecords(row, column).stream()
               .filter(each -> !SlotRecords.isReleased(each) && !former.isInSpan(each.span()))
+              .filter(seenSlots::hasSeenRecord)
               .forEach(each -> settledSpans.add(each.span()));
         }
       }
@@ -237,6 +246,11 @@ final class SlotRecorder {
         Slots.Cell former = formerCells.get(column);
         Slots.Cell cell = cells.get(column);
         List<SlotRecord> records = SlotRecords.listRecords(row, column);
+        if (cell != null
+            && !cell.isMerged()
+            && !records.stream().allMatch(seenSlots::hasSeenRecord)) {
+          continue; // As in a concurrent edit, the author releases no slot of an unseen merge.
+        }
         Slot slot = new Slot(rowId, column);
         List<SlotRecord> result;
         if (former == null || cell == null || !former.hasSameEntries(cell)) {

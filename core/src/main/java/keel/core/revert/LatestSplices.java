@@ -56,9 +56,12 @@ final class LatestSplices implements StepSink {
   }
 
   private final Long2ObjectMap<NodeSteps> stepsByNode;
+  private final List<Inverse> contentRecords;
   private final Edit edit;
 
-  private LatestSplices(Long2ObjectMap<NodeSteps> stepsByNode, Edit edit) {
+  private LatestSplices(
+      Long2ObjectMap<NodeSteps> stepsByNode, List<Inverse> contentRecords, Edit edit) {
+    this.contentRecords = contentRecords;
     this.stepsByNode = stepsByNode;
     this.edit = edit;
   }
@@ -66,12 +69,20 @@ final class LatestSplices implements StepSink {
   /**
    * Adds to {@code inverses}, and returns the other nodes that {@code edits} name. Both omit the
    * nodes that pass {@code isSkipped}.
+   *
+   * @param contentRecords gets the slot records that {@code edits} have written on merged entries
    */
   static LongList findInverses(
-      NodeSource current, Collection<Edit> edits, LongPredicate isSkipped, List<Inverse> inverses) {
+      NodeSource current,
+      Collection<Edit> edits,
+      LongPredicate isSkipped,
+      List<Inverse> inverses,
+      List<Inverse> contentRecords) {
     Long2ObjectMap<NodeSteps> stepsByNode = new Long2ObjectLinkedOpenHashMap<>();
     edits.forEach(
-        edit -> EditDecoder.inspect(edit, current.sites, new LatestSplices(stepsByNode, edit)));
+        edit ->
+            EditDecoder.inspect(
+                edit, current.sites, new LatestSplices(stepsByNode, contentRecords, edit)));
     LongList otherIds = new LongArrayList();
     Long2ObjectMaps.fastForEach(
         stepsByNode,
@@ -197,6 +208,9 @@ final class LatestSplices implements StepSink {
   @Override
   public void insertEntry(long node, Entry entry) {
     NodeSteps steps = getSteps(node);
+    if (entry instanceof Entry.SlotRecord record && record.entry() == node) {
+      contentRecords.add(new Inverse.RevertEntry(node, record, true));
+    }
     steps.replacesSlotRecords = entry.kind() == EntryKind.SLOT && !Inverse.isReadByUndo(entry);
     steps.hasOtherSteps |=
         entry.kind() != EntryKind.TOMBSTONE

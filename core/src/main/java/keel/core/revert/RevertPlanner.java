@@ -17,6 +17,7 @@ import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import keel.core.Edit;
 import keel.core.Id;
 import keel.core.Operation;
@@ -58,6 +59,9 @@ public final class RevertPlanner {
   private final List<Inverse> inverses = new ArrayList<>();
   private final List<Inverse> latestSplices = new ArrayList<>();
 
+  /** They revert nothing, and say which slots of merged cells the authors of the edits saw. */
+  private final List<Inverse> contentRecords = new ArrayList<>(0);
+
   /** For each of {@link #inverses}, the timestamp of its edit. */
   private final IdentityHashMap<Inverse, Long> timestamps = new IdentityHashMap<>();
 
@@ -94,7 +98,7 @@ public final class RevertPlanner {
         root == null ? _ -> false : new UnrelatedTexts(current, edits, sites.pack(root))::contains;
     replayedIds =
         new LongLinkedOpenHashSet(
-            LatestSplices.findInverses(current, edits, isSkipped, latestSplices));
+            LatestSplices.findInverses(current, edits, isSkipped, latestSplices, contentRecords));
     remainingEdits =
         edits.stream()
             .filter(
@@ -155,20 +159,23 @@ public final class RevertPlanner {
 
   /** Returns the operations of the revert, which are none if there is nothing to revert. */
   public List<Operation> planOperations() {
-    List<Operation> operations = new ArrayList<>();
+    List<List<Inverse>> parts = new ArrayList<>();
     int start = 0;
     for (int end = 1; end <= latestSplices.size(); end++) {
       if (end == latestSplices.size()
           || (end - start >= PART_SIZE
               && latestSplices.get(end).node() != latestSplices.get(end - 1).node())) {
-        operations.add(createOperation(latestSplices.subList(start, end)));
+        parts.add(latestSplices.subList(start, end));
         start = end;
       }
     }
     if (!inverses.isEmpty()) {
-      operations.addFirst(createOperation(inverses));
+      parts.addFirst(inverses);
     }
-    return List.copyOf(operations.reversed());
+    if (!parts.isEmpty()) { // The last part is applied first.
+      parts.add(Stream.concat(parts.removeLast().stream(), contentRecords.stream()).toList());
+    }
+    return parts.reversed().stream().map(this::createOperation).toList();
   }
 
   /** Limits the revert to the {@link RevertScope} of {@code root}; returns a test for its edits. */

@@ -83,7 +83,10 @@ class SlotPropertiesTest {
             });
   }
 
-  /** An undo, revert or restore puts a value only in the slots of a cell whose text it changes. */
+  /**
+   * A restore puts a value only in the slots of a cell whose text it changes, and an undo or revert
+   * only in those of them in which the undone action had changed a value.
+   */
   private static boolean wasPutInSlot(
       TableHistory history, List<Action> actions, Slot slot, String value) {
     return getValues(history.initial, slot).contains(value)
@@ -92,7 +95,13 @@ class SlotPropertiesTest {
             .anyMatch(
                 action ->
                     (action.isExplicit() && !getValues(action.before(), slot).contains(value))
-                        || changesText(action, slot));
+                        || (changesText(action, slot) && hasChosenSlot(action.undone(), slot)));
+  }
+
+  private static boolean hasChosenSlot(Action undone, Slot slot) {
+    return undone == null
+        || (!getValues(undone.before(), slot).equals(getValues(undone.after(), slot))
+            && hasChosenSlot(undone.undone(), slot));
   }
 
   private static boolean changesText(Action action, Slot slot) {

@@ -16,6 +16,7 @@ import keel.core.NodeView;
 import keel.core.Operation;
 import keel.core.conflict.TableConflicts;
 import keel.core.table.Grid;
+import keel.core.table.command.ChangedCells;
 import keel.core.table.command.TablePlan;
 import keel.core.table.command.TablePlanner;
 import keel.core.table.command.TableSlicer;
@@ -201,7 +202,7 @@ final class TableCommand {
   }
 
   /** Returns null if {@code slice} does not show the column that is to be deleted. */
-  @Nullable TablePlan planSlice(Slice slice) {
+  @Nullable TablePlan planSlice(DocumentView snapshot, Slice slice) {
     Target target = slice.target;
     TablePlanner planner = new TablePlanner(slice.view, target.table, new SplittableRandom());
     Grid grid = planner.getGrid();
@@ -220,6 +221,7 @@ final class TableCommand {
       case "moveColumn" -> planner.planMoveColumns(columnIndex, columnSpan, columnIndex + offset);
       default -> {
         checkEnd(grid, target, columnIndex);
+        checkCellIsSeen(snapshot, grid, findRow(grid, target), columnIndex);
         yield planner.planSetSpans(findRow(grid, target), columnIndex, rowSpan, columnSpan);
       }
     };
@@ -234,6 +236,17 @@ final class TableCommand {
           InvalidOperationException.Code.BAD_RANGE,
           "rowSpan=%d and columnSpan=%d no longer reach exactly to end"
               .formatted(rowSpan, columnSpan));
+    }
+  }
+
+  /** A resize would spread a value, or undo a merge, that its author has not seen. */
+  private void checkCellIsSeen(DocumentView snapshot, Grid grid, int rowIndex, int columnIndex) {
+    if (base != null
+        && base.version() != null
+        && new ChangedCells(snapshot, base).hasChangedCell(grid, rowIndex, columnIndex)) {
+      throw new InvalidOperationException(
+          InvalidOperationException.Code.BAD_RANGE,
+          "the content or the span of the cell has changed after base.version");
     }
   }
 

@@ -103,7 +103,7 @@ public final class TableEditResource implements Handler {
       List<Operation> pins = new ArrayList<>();
       while (pins.size() < MAX_OPERATION_COUNT && slices.hasNext()) {
         TableCommand.Slice slice = slices.next();
-        TablePlan plan = command.planSlice(slice);
+        TablePlan plan = command.planSlice(snapshot, slice);
         if (plan != null) {
           plannedTargets.add(slice.target());
           pins.addAll(plan.pins());
