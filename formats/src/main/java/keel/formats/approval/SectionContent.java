@@ -33,7 +33,10 @@ public record SectionContent(
 
   /** The attributes of table commands whose whole effect the grid line of their table states. */
   private static final Pattern GRID_ATTRIBUTE =
-      Pattern.compile(" keel-(column|last-column|moved|original-\\d+)=\"[^\"\\\\]*\"");
+      Pattern.compile(
+          " keel-(column|last-column|moved|span|changed-span"
+              + "|(original|columns|spans|spanned-by|copy-pin|removed-row|ends-before)-[\\w-]+)"
+              + "=\"[^\"\\\\]*\"");
 
   /**
    * One node. Only {@code text} and {@code markup} are hashed.
