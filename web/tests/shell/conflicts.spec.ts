@@ -50,6 +50,26 @@ const SCENARIOS: Scenario[] = [
     expected: () => ["Deck", { attributes: { status: "draft" } }],
   },
   {
+    headline: "A column was moved to different places",
+    operations: (getId) => [
+      { op: "setAttribute", node: getId("Deck"), name: "keel-position-3", value: "1.4382" },
+      { op: "setAttribute", node: getId("Deck"), name: "keel-position-3", value: "4.7065" },
+    ],
+    statements: ["Ada put it further left", "Ben put it further right"],
+    choice: ["Use this"],
+    expected: () => ["Deck", { attributes: { "keel-position-3": "1.4382" } }],
+  },
+  {
+    headline: "A cell was merged in different ways",
+    operations: (getId) => [
+      { op: "setAttribute", node: getId("Deck"), name: "morerows", value: "1" },
+      { op: "setAttribute", node: getId("Deck"), name: "morerows", value: "2" },
+    ],
+    statements: ["Ada gave it 2 rows", "Ben gave it 3 rows"],
+    choice: ["Use this"],
+    expected: () => ["Deck", { attributes: { morerows: "1" } }],
+  },
+  {
     headline: "Moved to different places",
     operations: (getId) => [
       { op: "move", node: getId("Deck"), parent: getId("Hull") },

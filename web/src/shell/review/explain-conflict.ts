@@ -9,7 +9,7 @@ import type {
 import { formatSide } from "../../common/page-contract";
 import { formatVersions } from "../../page/model/marked-text";
 import { sliceMarks } from "../../page/sync/preview";
-import { describeType, formatTitle } from "../state/wording";
+import { describeType, formatCount, formatTitle } from "../state/wording";
 
 /** One way to resolve a conflict: a side's index, or the operations that follow its dismissal. */
 export type Resolution = { label: string } & ({ side: number } | { operations: Operation[] });
@@ -26,6 +26,22 @@ export interface Explanation {
     resolution?: Resolution;
   }[];
   resolutions: Resolution[];
+}
+
+/** The value of a side is a decimal number that orders the column. */
+function describeColumnMove({ value }: ConflictSide, sides: ConflictSide[]): string {
+  const positions = sides.flatMap((side) => (side.value === null ? [] : Number(side.value)));
+  if (value === null) return "moved it back";
+  if (positions.length < 2) return "moved it";
+  if (Number(value) === Math.min(...positions)) return "put it further left";
+  return Number(value) === Math.max(...positions) ? "put it further right" : "put it in between";
+}
+
+function describeSpan(attribute: string, { value }: ConflictSide): string {
+  if (value === null) return "split it";
+  if (attribute === "morerows") return `gave it ${formatCount(Number(value) + 1, "row")}`;
+  if (attribute === "keel-last-column") return "chose its last column";
+  return `gave it ${formatCount(value.split(" ").length, "column")}`;
 }
 
 /** Says in plain words what happened, and lists the choices. */
@@ -98,6 +114,22 @@ export function explainConflict(
           sides: offerVersions(({ value }) =>
             value ? { deed: "chose this one", blob: value } : { deed: "removed it" },
           ),
+          resolutions: [],
+        };
+      }
+      if (conflict.attribute?.startsWith("keel-position-")) {
+        return {
+          headline: "A column was moved to different places",
+          outcome: "",
+          sides: offerVersions((side) => ({ deed: describeColumnMove(side, sides) })),
+          resolutions: [],
+        };
+      }
+      if (/^(morerows|keel-last-column|keel-columns-.+)$/.test(conflict.attribute ?? "")) {
+        return {
+          headline: "A cell was merged in different ways",
+          outcome: "",
+          sides: offerVersions((side) => ({ deed: describeSpan(conflict.attribute!, side) })),
           resolutions: [],
         };
       }
