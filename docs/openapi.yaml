@@ -2639,7 +2639,7 @@ components:
             required: [table]
             properties: { table: { type: string }, row: { type: string }, column: { type: string } }
         base:
-          description: For `deleteRow` and `deleteColumn`, as in `POST /edits`. A later change is then a conflict.
+          description: For `deleteRow` and `deleteColumn`, as in `POST /edits`. A later change is then a conflict. For `setSpans`, a later change of the cell is `bad_range`.
           type: object
           properties: { version: { type: string } }
     Anchors:

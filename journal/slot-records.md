@@ -19,6 +19,7 @@ The invariant: a slot shows a merged value only if someone put it there while se
 
 `SlotConflicts` lists a slot whose content no record has, and one that lacks a span which nobody released. An undo, revert or restore chooses no slots:
 it keeps the former hash of a slot that it covers again, and releases only the slots that the undone edit had added.
+Its entry record has only the slots of the undone edits' records, and that of a delayed request only those of its base version (`SeenSlots`).
 
 ## Options (reasoned, not built)
 
