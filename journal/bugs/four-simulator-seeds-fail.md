@@ -8,7 +8,7 @@
 - **Cause:** Cal's context covered Ben's move. The undo of a move leaves an undo marker, which protects against such a deletion. The undo of a restore left one only if its author saw a move behind it.
 - **Fix:** It leaves the marker unless that would itself show the node, which needs a deletion of an ancestor that does not name it.
   The marker alone hid `changed_order` conflicts, as it counted as a reordering on purpose (`InheritedTargetOrderTest`). So the node also gets an order entry that covers it.
-- **Left:** That exception: the restored node was inserted concurrently with the deletion of its section. A marker there would need a delete marker too, and the node would no longer return with its section.
+- **Left:** That exception: the restored node was inserted concurrently with the deletion of its section. A marker there would need a delete marker too, and the node would no longer return with its section. A marker that names the deleted ancestor would do, but changes the proved rule. It is an expected failure.
 - **Test:** `UndoAgainstDeletionTest`.
 
 ## The deletion of a retained, undone part (73095795; P4)
@@ -29,3 +29,7 @@
 
 `TreeHistoryTest` runs only tree operations and undos on five nodes, under the same checkers, without disks or a network.
 Drawing nodes uniformly found nothing in 30,000 histories. Naming the previous edit's node again found 6 in 150,000, all with the first two causes.
+After the fixes, 4 of 600,000 other histories failed the check that a local edit removes only what it concerns. That check was too narrow, as P6 held in each:
+
+- Three times, a redo ended a cycle. A rejected move applied again, and with it a deletion whose author had seen that move. The check now allows an undo this removal if an earlier edit had removed the node under its new parent, and the removal excuses nothing in the check of P6.
+- Once, the undo of an insert into a hidden, undone part reverted the split that the insert had repeated. The check knew this only of a move.

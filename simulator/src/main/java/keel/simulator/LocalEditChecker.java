@@ -26,8 +26,8 @@ final class LocalEditChecker {
   /** Disjoint sets of the nodes that splits and joins relate, as a link towards each set's root. */
   private final Map<Id, Id> lineageParents = new HashMap<>();
 
-  /** For each move into a hidden part of an undone split, that part, which it splits off again. */
-  private final Map<Id, Id> hiddenPartsByMove = new HashMap<>();
+  /** For each edit of a hidden part of an undone split, that part, which it splits off again. */
+  private final Map<Id, Id> hiddenPartsByEdit = new HashMap<>();
 
   private final Map<Id, Id> partsBySplit = new HashMap<>();
   private final Set<Id> undoneParts = new HashSet<>();
@@ -41,7 +41,7 @@ final class LocalEditChecker {
         created.add(node.id());
       }
     }
-    Set<Id> removed = checkRemovedNodes(edit.getId(), operation, before, after);
+    Set<Id> removed = checkRemovedNodes(edit.getId(), operation, before, after, ledger);
     List<Id> moved = new ArrayList<>();
     switch (operation) {
       case Operation.Move move when after.isLive(move.node()) -> moved.add(move.node());
@@ -54,14 +54,17 @@ final class LocalEditChecker {
   }
 
   /** Returns the nodes that were live in {@code before} and are not in {@code after}. */
-  private Set<Id> checkRemovedNodes(Id edit, Operation operation, TreeView before, TreeView after) {
+  private Set<Id> checkRemovedNodes(
+      Id edit, Operation operation, TreeView before, TreeView after, Ledger ledger) {
     Set<Id> removed = new HashSet<>();
     for (NodeView node : before.nodes()) {
       if (before.isLive(node.id()) && !after.isLive(node.id())) {
-        if (!mayRemove(operation, node.id(), before)) {
+        if (mayRemove(operation, node.id(), before)) {
+          removed.add(node.id());
+        } else if (!(operation instanceof Operation.Undo
+            && hasReturnedToDeletion(node.id(), before, after, ledger))) {
           throw new Violation("P6", operation + " has removed the unrelated node " + node.id());
         }
-        removed.add(node.id());
       }
       if (operation instanceof Operation.Delete delete
           && after.isLive(node.id())
@@ -81,9 +84,29 @@ final class LocalEditChecker {
           !before.isLive(move.parent()) && isInSubtree(node, move.node(), before);
       case Operation.JoinText join -> node.equals(join.node());
       case Operation.Undo undo ->
-          isAffected(undo.edit(), node, before) || node.equals(hiddenPartsByMove.get(undo.edit()));
+          isAffected(undo.edit(), node, before) || node.equals(hiddenPartsByEdit.get(undo.edit()));
       default -> false;
     };
+  }
+
+  /**
+   * An undo that ends a cycle lets a rejected move apply again, and with it a deletion that had
+   * followed that move. This removal excuses nothing in the check of P6.
+   */
+  private static boolean hasReturnedToDeletion(
+      Id node, TreeView before, TreeView after, Ledger ledger) {
+    for (Id root = node; root != null && !after.isLive(root); root = after.findParent(root)) {
+      Id parent = after.findParent(root);
+      for (int index = 0; index < ledger.getEditCount(); index++) {
+        EditRecord record = ledger.getRecord(index);
+        if (!Objects.equals(parent, before.findParent(root))
+            && record.removed().contains(root)
+            && Objects.equals(parent, record.view().findParent(root))) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /** An operation that names the part of an undone split first splits it off again. */
@@ -126,13 +149,20 @@ final class LocalEditChecker {
         uniteLineages(node.id(), split.node());
       }
     }
+    Id edited =
+        switch (operation) {
+          case Operation.Move move -> move.parent();
+          case Operation.Insert insert -> insert.parent();
+          case Operation.Splice splice -> splice.node();
+          case Operation.Relabel relabel -> relabel.node();
+          case Operation.SetAttribute set -> set.node();
+          default -> null;
+        };
+    if (edited != null && undoneParts.contains(edited) && !after.isLive(edited)) {
+      hiddenPartsByEdit.put(edit, edited);
+    }
     switch (operation) {
-      case Operation.Move move -> {
-        affected.add(move.node());
-        if (undoneParts.contains(move.parent()) && !after.isLive(move.parent())) {
-          hiddenPartsByMove.put(edit, move.parent());
-        }
-      }
+      case Operation.Move move -> affected.add(move.node());
       case Operation.Delete delete -> affected.add(delete.node());
       case Operation.Restore restore -> affected.add(restore.node());
       case Operation.JoinText join -> uniteLineages(join.node(), join.target());

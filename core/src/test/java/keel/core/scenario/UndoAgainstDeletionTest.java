@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import keel.core.Id;
 import keel.core.Operation;
+import keel.testing.ExpectedToFail;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -23,7 +24,8 @@ class UndoAgainstDeletionTest {
   @ValueSource(strings = {"X", "D"})
   void movedNodeSurvivesADeletionThatSawItRestoredElsewhere(String deleted) {
     ben.moveNode("X", "S", 0);
-    deleteSectionDuringUndoneRestore(deleted, "X");
+    ann.deleteNode(deleted);
+    deleteSectionDuringUndoneRestore("X");
 
     assertTrees(deleted.equals("X") ? "R(D S*(X'Stop. Drain.') T)" : "R(S*(X'Stop. Drain.') T)");
     assertThat(ann.describeConflicts()).anyMatch(line -> line.startsWith("moved_while_deleted"));
@@ -33,16 +35,30 @@ class UndoAgainstDeletionTest {
   void movedPartSurvivesADeletionThatSawItRestoredElsewhere() {
     ben.splitText("X", "Drain.", "Y");
     ben.moveNode("Y", "S", 0);
-    deleteSectionDuringUndoneRestore("X", "X");
+    ann.deleteNode("X");
+    deleteSectionDuringUndoneRestore("X");
 
     assertTrees("R(D S*(Y'Drain.') T)");
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "no deletion names the node, so an undo marker would show it",
+      symptom = "R.T.")
+  void movedLateInsertSurvivesADeletionThatSawItRestoredElsewhere() {
+    ben.insertNode("D", 0, "late");
+    ann.deleteNode("D");
+    ann.receiveEdits(ben.log);
+    ben.moveNode("late", "S", 0);
+    deleteSectionDuringUndoneRestore("late");
+
+    assertTrees("R(S*(late) T)");
+  }
+
   /** Cal sees Ann's restore override Ben's move into S, and deletes S while Ann undoes it. */
-  private void deleteSectionDuringUndoneRestore(String deleted, String restored) {
+  private void deleteSectionDuringUndoneRestore(String restored) {
     ben.relabelNode("S", "S"); // The context of the deletion then covers Ben's move.
     ann.clockMillis += 1000;
-    ann.deleteNode(deleted);
     Id restore = ann.restoreNode(restored);
     cal.receiveEdits(ben.log);
     cal.receiveEdits(ann.log);

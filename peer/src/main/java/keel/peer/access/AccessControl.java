@@ -48,6 +48,7 @@ public final class AccessControl {
   private final Executor worker;
   private final CompletableFuture<Void> keyReadiness = new CompletableFuture<>();
   private CompletableFuture<?> lastRevocation = CompletableFuture.completedFuture(true);
+  private Runnable revocationListener = () -> {};
   private AccessState state;
   private AccessPolicy policy;
   private @Nullable NettyTransport transport;
@@ -77,6 +78,11 @@ public final class AccessControl {
     roster = files.readRoster(state);
     this.invitationSecret = files.updateInvitationSecret(secret, invitationSecret);
     policy = state.createPolicy(this.invitationSecret);
+  }
+
+  /** {@code listener} runs after each new revocation has closed the links that it refuses. */
+  public void setRevocationListener(Runnable listener) {
+    revocationListener = listener;
   }
 
   public AccessPolicy getPolicy() {
@@ -323,6 +329,7 @@ public final class AccessControl {
     files.setPendingState(newState);
     saveRoster();
     Objects.requireNonNull(gossip).broadcastState();
+    revocationListener.run();
   }
 
   private void enrollSelf(DeviceId id, String name) {

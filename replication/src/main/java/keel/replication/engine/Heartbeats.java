@@ -109,6 +109,14 @@ final class Heartbeats {
     }
   }
 
+  /** Asks each neighbour to confirm this device's edits now, also on an idle link. */
+  void requestConfirmations() {
+    for (Connection connection : context.neighbors) {
+      queueHeartbeat(connection, MessageType.HEARTBEAT.startMessage(), true);
+      connection.flush();
+    }
+  }
+
   private void recordChanges() {
     if (idCount != context.version.getIdCount()
         || storedPartCount != history.getStoredPartCount()

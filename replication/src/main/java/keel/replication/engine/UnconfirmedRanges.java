@@ -107,6 +107,19 @@ final class UnconfirmedRanges {
     rangesBySite.computeIfPresent(site, (_, ranges) -> ranges.isEmpty() ? null : ranges);
   }
 
+  /** Makes all known counters unconfirmed, as one range for each site. */
+  void discardConfirmations() {
+    Counters known = Counters.copyOf(knownCounters);
+    rangesBySite.clear();
+    rangeCount = 0;
+    var _ = takeUnsplitRange();
+    known.forEachSite(
+        (site, counter) -> {
+          knownCounters.setCounter(site, 0);
+          extendSite(site, counter);
+        });
+  }
+
   int getConfirmedCounter(long site) {
     TreeMap<Integer, Integer> ranges = rangesBySite.get(site);
     return ranges == null ? knownCounters.getCounter(site) : ranges.firstEntry().getValue();

@@ -86,6 +86,12 @@ final class UnsentEdits {
     return previousSiteCount > MAX_LISTED_SITE_COUNT && ranges.getSiteCount() < previousSiteCount;
   }
 
+  /** Counts all edits of this device again, since no record says who has confirmed which. */
+  void discardConfirmations() {
+    ranges.discardConfirmations();
+    readUnsplitRange();
+  }
+
   Counters listConfirmedCounters() {
     return ranges.listConfirmedCounters();
   }

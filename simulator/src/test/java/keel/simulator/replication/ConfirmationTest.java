@@ -64,6 +64,25 @@ class ConfirmationTest {
   }
 
   @Test
+  void discardedConfirmationsRaiseTheCountUntilANeighborRepeatsThem() {
+    author.makeEdits(40, 30);
+    cluster.network.runUntil(() -> getCount(author) == 0, 3000);
+    author.replicator.discardConfirmations();
+    cluster.network.runUntil(() -> getCount(author) == 0, 3000);
+
+    author.side = 1;
+    author.replicator.discardConfirmations();
+    cluster.network.runFor(100);
+    assertThat(getCount(author)).isEqualTo(40);
+    SimulatedPeer restarted = cluster.restartPeer(author, false);
+    cluster.network.runFor(100);
+    assertThat(getCount(restarted)).isEqualTo(40);
+
+    cluster.heal();
+    cluster.network.runUntil(() -> getCount(restarted) == 0, 10_000);
+  }
+
+  @Test
   void stateConfirmsNoEditWhileSalvageMayRestoreItsHistory() {
     SimulatedPeer source = cluster.peers.getFirst();
     source.replicator.setOnline(false);

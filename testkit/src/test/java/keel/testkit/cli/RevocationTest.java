@@ -240,6 +240,22 @@ class RevocationTest {
   }
 
   @Test
+  void editThatOnlyARevokedDeviceHasConfirmedIsUnsentAgain() throws Exception {
+    PeerProcess office = startPeer("office");
+    PeerProcess lost = startPeer("lost", "--join", createInvitation(office));
+    awaitDeviceCount(office, 2);
+    insertText(office, "only on two devices");
+    awaitUnsentEditCount(office, 0);
+    lost.stop();
+
+    revoke(office, Instant.now(), "lost").requireSuccess();
+
+    awaitUnsentEditCount(office, 1);
+    startPeer("newcomer", "--join", createInvitation(office));
+    awaitUnsentEditCount(office, 0);
+  }
+
+  @Test
   void peerWithoutAnIntactCopyAcceptsOnlyTheRevocationThatItLost() throws Exception {
     PeerProcess office = startPeer("office");
     String firstInvitation = createInvitation(office);
@@ -613,6 +629,13 @@ class RevocationTest {
   private static void awaitText(PeerProcess peer, String text) throws Exception {
     PeerClient client = peer.createClient();
     waitUntil("the peer shows " + text, () -> client.getExport("manual").contains(text));
+  }
+
+  private static void awaitUnsentEditCount(PeerProcess peer, int editCount) throws Exception {
+    PeerClient client = peer.createClient();
+    waitUntil(
+        "unsentEditCount is " + editCount,
+        () -> client.getStatus().get("unsentEditCount").asInt() == editCount);
   }
 
   private static void awaitDeviceCount(PeerProcess peer, int deviceCount) throws Exception {
