@@ -300,6 +300,14 @@ class KnownTreeFaultsTest {
     checkSeeds(WorkloadType.SPANS, 60003121);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "the join ends inside a deleted section, which closes its conflict",
+      symptom = "lost content")
+  void textJoinedToADeletedParagraphStaysListed() {
+    checkSeeds(WorkloadType.STRUCTURE, 910900);
+  }
+
   private static void checkSeeds(WorkloadType type, long... seeds) {
     for (long seed : seeds) {
       assertThat(IntentionChecker.checkHistories(type, seed, 1).failures()).isEmpty();
