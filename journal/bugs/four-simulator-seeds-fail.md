@@ -33,3 +33,6 @@ After the fixes, 4 of 600,000 other histories failed the check that a local edit
 
 - Three times, a redo ended a cycle. A rejected move applied again, and with it a deletion whose author had seen that move. The check now allows an undo this removal if an earlier edit had removed the node under its new parent, and the removal excuses nothing in the check of P6.
 - Once, the undo of an insert into a hidden, undone part reverted the split that the insert had repeated. The check knew this only of a move.
+
+One of 400,000 further histories broke P6. A move had overridden a deletion, and its author's next move pruned it, behind a colleague's restore and move. All three were then undone, and the deletion applied.
+A move now stays while the node has a delete marker that is concurrent with it (`UndoAgainstDeletionTest`). By reading, the same remains possible against the deletion of a former ancestor, whose marker the mover's node does not have.

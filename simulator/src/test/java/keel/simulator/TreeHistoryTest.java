@@ -21,7 +21,7 @@ class TreeHistoryTest {
 
   /** See journal/bugs/four-simulator-seeds-fail.md. */
   @ParameterizedTest
-  @ValueSource(longs = {17072, 44639, 141307, 146338, 1026776, 1277558, 1465954, 1563926})
+  @ValueSource(longs = {17072, 44639, 141307, 146338, 1026776, 1277558, 1465954, 1563926, 2170941})
   void historyThatHasFailedKeepsEveryPromise(long seed) {
     assertThat(TreeHistory.findFailure(seed)).isNull();
   }

@@ -68,6 +68,22 @@ class UndoAgainstDeletionTest {
   }
 
   @Test
+  void moveOutlivesTheUndosOfLaterMovesAndOfARestore() {
+    ann.moveNode("X", "D", 0);
+    ben.clockMillis += 1000;
+    ben.deleteNode("X");
+    Id restore = ben.restoreNode("X");
+    Peer.synchronize(peers);
+    Id secondMove = ben.moveNode("X", "S", 0);
+    Peer.synchronize(peers);
+    ann.undoEdit(ann.moveNode("X", "T", 0));
+    ben.undoEdit(secondMove);
+    ben.undoEdit(restore);
+
+    assertTrees("R(D(X'Stop. Drain.') S(a) T)");
+  }
+
+  @Test
   void undoneRestoreLeavesALateInsertToItsSection() {
     ben.insertNode("D", 0, "late");
     ann.deleteNode("D");

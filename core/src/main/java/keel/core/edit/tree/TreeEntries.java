@@ -312,6 +312,7 @@ public final class TreeEntries {
           && !isBase
           && !isOrigin
           && !isCurrent
+          && !overridesUnseenDeletion(node, placement)
           && isRemovable(node, placement, extent)) {
         outdated.add(placement);
       }
@@ -327,6 +328,12 @@ public final class TreeEntries {
         }
       }
     }
+  }
+
+  /** Without {@code placement}, the undos of the later ones would let that deletion apply. */
+  private static boolean overridesUnseenDeletion(Node node, Entry.Placement placement) {
+    return node.<Entry.DeleteMarker>getEffectiveList(EntryKind.DELETE).stream()
+        .anyMatch(marker -> !marker.covers(placement.id()) && !placement.supersedes(marker.id()));
   }
 
   private boolean isRemovable(Node node, Entry.Ranged entry, Extent extent) {
