@@ -1,4 +1,4 @@
-# `keel salvage --merge` merges nothing that the same run saved after a lost edit
+# `keel salvage --merge` merges nothing that the same run saved after a lost edit (open)
 
 - **Found by:** an independent tester of the operator's tools (a model).
 - **Symptom:** One record was damaged in the log and its mirror. Two unrelated later edits stayed listed, and the command did not say why.
@@ -8,10 +8,15 @@
 | --- | --- |
 | An empty edit in the gap | Reasoned. One version has two states if the lost edit returns. |
 | The same steps under a new site | Reasoned. Order keys and contexts imply their own site, so the steps would not supersede that site's earlier entries. |
-| New edits with the same visible result | Built. If the originals return, an insert shows twice, as it does after typing it again. That is now listed as a conflict. |
+| New edits with the same visible result | Built, and withdrawn: `benchmarks/alternatives/resaved-salvage.patch`. |
 
-- **Fix:** `EditResaver` fills the gaps only in a scratch document, and integrates each later edit there. `EditTranslator` turns its executed form into operations,
-  and accepts them only if a trial gives the same nodes. An edit that names an id of a gap is skipped; each text edit names the head that it replaces, so that covers a paragraph which the lost edit had changed.
-  A deletion, a conflict or a failed trial ends the merge. The copies have idempotency keys, so an interrupted command saves none twice.
-- **Left:** An edit that moves nodes into a node of its own, as the split of a section does, has no copy. Typing that continues the lost keystroke stays listed. Only the peer that saved the copies notices the originals.
-- **Test:** `LostRecordTest`. In 6,000 random histories, every merged paragraph had a text that its author saw.
+That attempt filled the gaps in a scratch document, turned each later edit into operations, and saved them if a trial gave the same nodes.
+It merged the tester's case, and in 6,000 random histories showed no text that the author had not seen. Another tester (a model) then showed two worse faults, which its author had taken for harmless:
+
+- It removed the originals, so that they would not follow a returning edit and show twice. That made a new gap. When the lost edit did return, the edits behind that gap waited for good.
+- A copy did not have its original's idempotency key, so a retry inserted a step again, with no conflict.
+
+Keeping the originals would avoid both, but shows each insert twice whenever the lost edit returns.
+
+- **Changed:** The command, its help and `docs/repair.md` name the reason. The edits stay listed with their content.
+- **Test:** `LostRecordTest.laterEditIsMergedOnRequest` is expected to fail. Two passing tests there have the cases that the attempt broke.

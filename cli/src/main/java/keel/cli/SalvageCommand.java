@@ -29,7 +29,7 @@ final class SalvageCommand implements Callable<Integer> {
   @Option(
       names = "--merge",
       description =
-          "First merge them without the lost edits, which their authors had seen. Those that the same run of Keel saved after a lost one are saved again, as new edits. A deletion, or an edit that refers to what a lost one wrote, goes on waiting, and so may later edits; the exit status is then 1.")
+          "First merge them without the lost edits, which their authors had seen. A deletion, an edit that refers to what a lost one wrote, or one that the same run of Keel saved after a lost one goes on waiting, with the later edits; the exit status is then 1.")
   boolean mergesEdits;
 
   private int editCount;
@@ -46,7 +46,7 @@ final class SalvageCommand implements Callable<Integer> {
       return ExitCode.OK;
     }
     System.err.println(
-        "They refer to what a lost edit wrote, delete nodes, cannot be saved again exactly, or"
+        "They follow a lost edit of their own run of Keel, refer to what one wrote, delete nodes, or"
             + " follow such an edit. Connect a peer that has the lost edits, or type these again.");
     return ExitCode.SOFTWARE;
   }

@@ -6,14 +6,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.function.Function;
 import keel.core.document.BlobReferences;
 import keel.peer.access.StoredAccess;
 import keel.peer.api.review.ReadMarks;
 import keel.peer.past.StateReader;
 import keel.peer.sync.Synchronizer;
 import keel.storage.Replica;
-import keel.storage.StorageEnvironment;
 import keel.storage.StorageException;
 import keel.storage.VerificationReport;
 import keel.storage.blob.BlobStore;
@@ -79,18 +77,10 @@ record ManualCopier(Path source, Path target, @Nullable Path previous) {
 
   /** Commands that only read a directory do not see its salvage files. */
   static void applySalvagedEdits(DataDirectory directory) {
-    runOnOwnerThread(
-        environment ->
-            CompletableFuture.completedFuture(directory.open(environment))
-                .thenComposeAsync(Replica::close, environment.owner()));
-  }
-
-  /** Runs {@code task} with the threads of a peer, and waits for its result. */
-  static void runOnOwnerThread(Function<StorageEnvironment, CompletableFuture<Void>> task) {
     PeerThreads threads = new PeerThreads();
     try {
-      CompletableFuture.supplyAsync(threads::getStorageEnvironment, threads)
-          .thenComposeAsync(task, threads)
+      CompletableFuture.supplyAsync(() -> directory.open(threads.getStorageEnvironment()), threads)
+          .thenComposeAsync(Replica::close, threads)
           .join();
     } catch (CompletionException e) {
       throw Failures.translate(e);

@@ -244,8 +244,6 @@ public final class Manuals {
     DataDirectory directory = new DataDirectory(dataDirectory);
     directory.removeLostPredecessors();
     ManualCopier.applySalvagedEdits(directory);
-    ManualCopier.runOnOwnerThread(directory::mergeWaitingEdits);
-    ManualCopier.applySalvagedEdits(directory); // The saved edits may have held back others.
   }
 
   /** Returns the devices that the peer knew when it stopped. */

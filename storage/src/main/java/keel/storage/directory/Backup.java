@@ -29,7 +29,6 @@ import keel.storage.recovery.BackupMarker;
 import keel.storage.recovery.LogRestorer;
 import keel.storage.recovery.OrphanFiles;
 import keel.storage.recovery.Recovery;
-import keel.storage.repair.ResavedEdit;
 import keel.storage.repair.SalvageFile;
 import keel.storage.repair.Verifier;
 import org.jspecify.annotations.Nullable;
@@ -197,7 +196,6 @@ final class Backup {
             name ->
                 isCopiedKind(FileNames.parse(name))
                     || salvageNames.contains(name)
-                    || name.equals(ResavedEdit.FILE_NAME)
                     || BackupMarker.isMarkerName(name)
                     || sideFileNames.contains(name))
         .toList();

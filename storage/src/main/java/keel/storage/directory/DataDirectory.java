@@ -55,9 +55,7 @@ import keel.storage.recovery.LogTail;
 import keel.storage.recovery.OrphanFiles;
 import keel.storage.recovery.Recovery;
 import keel.storage.repair.ArchiveOrder;
-import keel.storage.repair.EditResaver;
 import keel.storage.repair.Repair;
-import keel.storage.repair.ResavedEdit;
 import keel.storage.repair.SalvageFile;
 import keel.storage.repair.Verifier;
 import keel.storage.repair.WaitingEdits;
@@ -287,7 +285,6 @@ public final class DataDirectory {
     for (String name : Failures.call(disk::listFiles)) {
       if (FileNames.isReserved(name)
           || SalvageFile.isSalvageName(name)
-          || name.equals(ResavedEdit.FILE_NAME)
           || BackupMarker.isMarkerName(name)
           || sideFileNames.contains(name)) {
         Failures.run(() -> DiskFiles.writeFile(target.disk, name, DiskFiles.readFile(disk, name)));
@@ -373,35 +370,6 @@ public final class DataDirectory {
           new WaitingEdits(disk, version).removeLostPredecessors();
           return true;
         });
-  }
-
-  /**
-   * Runs an {@link EditResaver} after {@link #removeLostPredecessors}. The peer must be stopped.
-   * Call it on the owner thread of {@code environment}.
-   */
-  public CompletableFuture<Void> mergeWaitingEdits(StorageEnvironment environment) {
-    Replica replica = open(environment);
-    WaitingEdits waiting = new WaitingEdits(disk, replica.getDocument().copyVersion());
-    // The files are read before the replica can delete one.
-    CompletableFuture<List<ResavedEdit>> resaved =
-        CompletableFuture.completedFuture(waiting)
-            .thenApply(each -> Failures.call(each::listUnblockedEdits))
-            .thenCompose(edits -> new EditResaver(replica).resaveEdits(edits));
-    return resaved
-        .handle((_, _) -> replica)
-        .thenComposeAsync(Replica::close, environment.owner())
-        .thenCompose(_ -> resaved)
-        .thenAccept(
-            records -> {
-              if (!records.isEmpty()) {
-                callLocked(
-                    false,
-                    () -> {
-                      waiting.removeResavedEdits(records);
-                      return true;
-                    });
-              }
-            });
   }
 
   /** Returns the notes of {@link RepairStatus}. Needs no lock. */

@@ -2,7 +2,6 @@ package keel.storage.repair;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -47,61 +46,13 @@ public record WaitingEdits(Disk disk, Version version) {
       SalvageFile file = SalvageFile.read(disk, name);
       List<Step> steps = limitBarriers(file.steps(), available);
       if (!steps.equals(file.steps())) {
-        replaceSteps(name, file, steps, "has ended the wait of " + name + " for lost edits");
+        Quarantine quarantine = new Quarantine(disk);
+        quarantine.addNote(
+            "`keel salvage --merge` has ended the wait of " + name + " for lost edits");
+        new SalvageFile(file.manualId(), file.replies(), steps).write(disk);
+        quarantine.moveFiles(List.of(name));
       }
     }
-  }
-
-  /**
-   * Returns the waiting edits that are older than all behind a barrier, in causal order. The names
-   * of rewritten files do not keep that order.
-   */
-  public List<Edit> listUnblockedEdits() throws IOException {
-    Set<Edit> edits = new HashSet<>();
-    long endTimestamp = Long.MAX_VALUE;
-    for (String name : SalvageFile.listNames(disk)) {
-      boolean isBlocked = false;
-      for (Step step : SalvageFile.read(disk, name).steps()) {
-        isBlocked |= step instanceof Barrier barrier && !barrier.required().isCoveredBy(version);
-        if (step instanceof Salvaged(Edit edit) && !version.contains(edit.getId())) {
-          edits.add(edit);
-          endTimestamp = isBlocked ? Math.min(endTimestamp, edit.timestamp()) : endTimestamp;
-        }
-      }
-    }
-    long limit = endTimestamp;
-    return edits.stream()
-        .filter(edit -> edit.timestamp() < limit)
-        .sorted(Comparator.comparingLong(Edit::timestamp).thenComparing(Edit::getId))
-        .toList();
-  }
-
-  /** Removes the originals of {@code records}, which would otherwise follow a returning edit. */
-  public void removeResavedEdits(List<ResavedEdit> records) throws IOException {
-    ResavedEdit.appendAll(disk, records);
-    Set<Id> originals = new HashSet<>();
-    records.forEach(record -> originals.add(record.original()));
-    for (String name : SalvageFile.listNames(disk)) {
-      SalvageFile file = SalvageFile.read(disk, name);
-      List<Step> steps = new ArrayList<>(file.steps());
-      if (steps.removeIf(
-          step -> step instanceof Salvaged(Edit edit) && originals.contains(edit.getId()))) {
-        int editCount = file.steps().size() - steps.size();
-        replaceSteps(
-            name,
-            file,
-            steps,
-            "has saved " + editCount + " edits of " + name + " again, as new edits");
-      }
-    }
-  }
-
-  private void replaceSteps(String name, SalvageFile file, List<Step> steps, String outcome)
-      throws IOException {
-    Quarantine quarantine = new Quarantine(disk);
-    quarantine.addNote("`keel salvage --merge` " + outcome);
-    new SalvageFile(file.manualId(), file.replies(), steps).write(disk);
-    quarantine.moveFiles(List.of(name));
   }
 
   /** Moves the wait for edits outside {@code available} to the first step that may delete. */

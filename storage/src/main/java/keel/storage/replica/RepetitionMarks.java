@@ -32,11 +32,7 @@ final class RepetitionMarks {
   }
 
   void addPair(Edit first, Id second) {
-    addPair(findNode(first), first.getId(), second);
-  }
-
-  void addPair(Id node, Id first, Id second) {
-    unsavedMarks.add(new Operation.MarkRepetition(List.of(node), first, second));
+    unsavedMarks.add(new Operation.MarkRepetition(List.of(findNode(first)), first.getId(), second));
   }
 
   /** As {@link #addPair(Edit, Id)}, for a first edit that may not be stored. */

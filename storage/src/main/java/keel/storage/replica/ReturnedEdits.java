@@ -10,14 +10,12 @@ import keel.core.EditRange;
 import keel.core.Id;
 import keel.core.KeyedRequest;
 import keel.core.NodeView;
-import keel.core.Version;
 import keel.core.codec.LatestRequests;
 import keel.core.document.Document;
 import keel.storage.ReplicaListener;
 import keel.storage.StorageEnvironment;
 import keel.storage.StorageException;
 import keel.storage.checkpoint.ReplyIndex;
-import keel.storage.repair.ResavedEdit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -196,16 +194,6 @@ final class ReturnedEdits implements ReplicaListener {
                 hasOwnEdit
                     ? marks.saveMarks().thenCompose(_ -> replica.writeCheckpoint())
                     : CompletableFuture.completedFuture(null));
-  }
-
-  /** Queues a mark if the document holds both edits of {@code resaved}; returns whether it does. */
-  boolean markIfReturned(ResavedEdit resaved) {
-    Version version = replica.getDocument().getVersion();
-    boolean hasBoth = version.contains(resaved.original()) && version.contains(resaved.copy());
-    if (hasBoth) {
-      marks.addPair(resaved.node(), resaved.original(), resaved.copy());
-    }
-    return hasBoth;
   }
 
   /** Adds {@code reply} if the document holds its edit, and returns whether it does. */

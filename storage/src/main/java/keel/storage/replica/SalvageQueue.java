@@ -27,7 +27,6 @@ import keel.storage.disk.Disk;
 import keel.storage.file.DiskFiles;
 import keel.storage.file.MonitoredDisk;
 import keel.storage.file.Quarantine;
-import keel.storage.repair.ResavedEdit;
 import keel.storage.repair.SalvageFile;
 import keel.storage.repair.SalvageFile.Barrier;
 import keel.storage.repair.SalvageFile.Salvaged;
@@ -69,9 +68,6 @@ final class SalvageQueue {
   /** The other files that are not deleted yet. */
   private final Set<String> fileNames = new LinkedHashSet<>();
 
-  /** Those whose originals the document lacked at the last look. */
-  private final List<ResavedEdit> resavedEdits;
-
   private boolean isArchiving;
 
   /** What {@link #measureProgress} returned before the last successful pass over the files. */
@@ -88,7 +84,6 @@ final class SalvageQueue {
     this.disk = disk;
     this.environment = environment;
     notes = new Quarantine(disk).readNotes();
-    resavedEdits = ResavedEdit.readAll(disk);
     for (String listedName : SalvageFile.listNames(disk)) {
       try {
         SalvageFile file = SalvageFile.read(disk, listedName);
@@ -181,7 +176,6 @@ final class SalvageQueue {
 
   /** Applies the edits that no barrier holds back. */
   void applyEdits() {
-    resavedEdits.removeIf(returnedEdits::markIfReturned);
     for (String name : List.copyOf(retainedNames)) {
       if (!isArchiving && !hasUnrelatedGap(name)) {
         retainedNames.remove(name);

@@ -1,15 +1,11 @@
 package keel.storage.segment;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.EnumSet;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Stream;
 import keel.core.Edit;
 import keel.core.Id;
 import keel.core.codec.EditDecoder;
 import keel.core.state.Entry;
-import keel.core.state.EntryKind;
 import keel.core.state.PackedIds;
 import keel.core.state.SiteTable;
 import keel.core.state.StepSink;
@@ -18,27 +14,16 @@ import keel.core.state.StepSink;
 public final class NamedIds implements StepSink {
   private final SiteTable sites = new SiteTable();
   private final LongArrayList namedIds = new LongArrayList();
-  private final Set<EntryKind> insertedKinds = EnumSet.noneOf(EntryKind.class);
 
   public List<Id> listIds(Edit edit) {
-    return streamIds(edit).filter(id -> id.site() != edit.site()).toList();
-  }
-
-  /** Includes the ids of the edit's own site. */
-  public List<Id> listAllIds(Edit edit) {
-    return streamIds(edit).toList();
-  }
-
-  /** Returns the kinds of the entries that the latest listed edit inserts. */
-  public Set<EntryKind> getInsertedKinds() {
-    return insertedKinds;
-  }
-
-  private Stream<Id> streamIds(Edit edit) {
     namedIds.clear();
-    insertedKinds.clear();
     EditDecoder.inspect(edit, sites, this);
-    return namedIds.longStream().filter(id -> id != PackedIds.NONE).mapToObj(sites::unpack);
+    return namedIds
+        .longStream()
+        .filter(id -> id != PackedIds.NONE)
+        .mapToObj(sites::unpack)
+        .filter(id -> id.site() != edit.site())
+        .toList();
   }
 
   @Override
@@ -50,7 +35,6 @@ public final class NamedIds implements StepSink {
   @Override
   public void insertEntry(long node, Entry entry) {
     namedIds.add(node);
-    insertedKinds.add(entry.kind());
     switch (entry) {
       case Entry.Placement placement -> namedIds.add(placement.family());
       case Entry.Boundary boundary -> namedIds.add(boundary.member());
