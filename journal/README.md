@@ -67,6 +67,7 @@ the [docs](../README.md) describe the present product. Notes on single faults ar
 - [The record of a contended paragraph](contended-record.md)
 - [Merges and cleanups of a paragraph under overload](contended-merge-costs.md)
 - [Why overloaded peers did not recover](overload.md)
+- [Trimming a composition to what its receiver lacked](trimmed-compositions.md)
 - [The cost of an edit in a long paragraph](paragraph-cost.md)
 - [CPU time of a receiver and of an idle peer](receiver-cpu.md)
 - [Requests on a small heap](request-memory.md)
@@ -117,6 +118,7 @@ the [docs](../README.md) describe the present product. Notes on single faults ar
 - [Noticing a heal](replication-overlay.md)
 - [The slowest peer of a heal](replication-slowest-peer.md)
 - [Zones: each byte crosses a slow link once](zones.md)
+- [The links that a restarted peer must accept](returning-peers.md)
 - [Separate groups: probe what the tree lacks](separate-groups.md)
 - [Revocation](revocation.md)
 

@@ -173,6 +173,25 @@ Left:
 - These replaced tests have had no second check: that one, `SymbolCoderTest` in place of `RangeCoderTest`, and the catch-up cases of `typing-bursts.spec.ts`.
   A second reader (a model) found the test of a revived paragraph weaker: it accepts that an undone word stays shown, with a conflict.
 
+## The last fixes
+
+These supersede the items above on a backup without `access` files, an idle ship's bytes, and change bars of a repeated warning.
+
+Costs:
+
+- Under hull marks, a save takes 160 µs instead of 153, the conflict list after a heal 1.5 s instead of 1.4, and marking a chapter of 20,000 nodes again 22 ms instead of 3. Moves out of a concurrently marked section are conflicts.
+- A trimmed composition has 11 more bytes for each site. A release that lacks one of its edits waits for the history. History or a joiner sometimes waits for a merge of all live tables.
+- In a group of over 20, a returning peer that cannot dial is probed about twice a second by the whole group, instead of once a second by each peer. For 3 s after a large change of the tree, fewer near members are probed, and a far link may wait 4.5 s instead of 1.5.
+- An idle ship with real peers cost 13 to 18 MB a day, in five periods of 70 s.
+- `keel verify` reads the archive twice. After a revocation, a peer without a link counts all its device's edits as unsent until its next link.
+- A key in a table carries the page's version. A run of typing makes up to one more request for the approval status.
+- Format 5: optional dependencies in a composition's header, a record for a reported gap in an exchange file, and up to two more entries in the undo of a restore.
+
+Withdrawn, because a tester showed worse faults than the one that was fixed:
+
+- [Merging a deferred edit during a deletion](bugs/deletion-defers-edits.md).
+- [Saving again the edits that follow a lost one](bugs/salvage-stops-at-gap-of-own-site.md).
+
 ## Leads of independent testers
 
 Independent testers (models) saw these once or read them from the code, and none has a test.

@@ -38,6 +38,38 @@ None converged, so no export was checked for lost edits. The last run's disks, o
 Two sampled directories had 642 and 767 MB. In the first, 434 MB were live tables and 110 MB kept compositions. Peers still fetched and merged compositions of about 1,000 edits each.
 The first guess, that [later pruning](contended-merge-costs.md) lets the records grow, was wrong. [Every peer relayed whole compositions](trimmed-compositions.md) for a few missing edits, and the tables were never merged.
 
+### After the fixes for links and compositions
+
+The same method; one run each, on two sets of machines. The second and third shared a set.
+
+| | `fa72ebeb` | `387ae2fc` | `d60eecbd` with `ce78f810` |
+| --- | --- | --- | --- |
+| It has | [Fewer accepted links](returning-peers.md) | Also [trimmed compositions](trimmed-compositions.md) | Also a tree that settles |
+| Edits a second; during faults | 100; 300 | 500; 1,500, with kills | 100; 300 |
+| Acknowledged edits | 30,215 | 131,189 | 29,972 |
+| P1, on the final export | Passed | **Not checked** | Passed |
+| P2, identical exports in 10 s | **Failed:** 11.6 s | **Failed:** 535 s, and 928 exports timed out | **Failed:** 11.7 s, and one export timed out |
+| Other rules | Passed | **P5 failed** 54 times | **P4 failed** for one node |
+| Seconds to a peer's last merge: half; 90%; 99%; last | 4.8; 5.5; 8.8; 10.3 | | 5.0; 5.7; 8.8; 9.4 |
+| The last machine, and the share of its time that its host took | Restarted; 37% | 21% | 21% |
+
+The checker's time includes its polling of 1,000 peers. In both lighter runs the tail is one or two slow machines, and the second change of the links gained nothing that these runs show.
+
+**The overloaded peers now converge, but the backlog does not shrink at once.** The median of the edits that a peer knew to be pending rose from 6,000 to 14,500 for 80 s after the heal, and was 0 after 200 s.
+Under 50 versions were left after 240 s. Most of them were on one machine, whose 20 peers needed until second 516; its own late edits raised the count to 98 once. Four sampled directories had 227 to 240 MB, against 642 and 767 before.
+No peer had the whole history 200 s later. An export with whole sides needs it, and one that was tried by hand ended midway, so **no export shows that every edit survived this run.**
+
+**The P4 violation is not diagnosed.** In six exports, one paragraph of a hot chapter lacked its first word, "Apari", which no client edits. A conflict of which no side is known whole shows nothing, a known issue.
+The checker excuses that only if a side has `[…]`, but it reads these exports with whole sides. That would explain the report; whether a side had the word is unknown, since the exports and the history were not kept.
+
+## An aged manual
+
+`3f73c9e1`, with four peers on a manual of 10,000,000 edits from `history.sh`, at a load average of about 90 from other work. `keel-check record --seed 4242 --rate 300` ran through two partitions, two kills and a pause.
+A first attempt ended at once, since the first export timed out. For the second, each peer first computed a digest, which took 5 minutes.
+
+**It failed.** Nine of 84,253 requests timed out. An export with `scope=all` has 362 MB and took 100 s; after the first heal they were identical at 51 s, and after the second all timed out. So P1 was not checked on a final export.
+No order of causes was violated. The run was not repeated on an idle machine.
+
 ## 150 peers on shared Wi-Fi
 
 Commit `e9bf65f4`, with the [earlier method](where-the-time-goes-0.5.0.md#method). The fault run **passed**, with 64,923 acknowledged edits and identical exports 6.0 s after the heal. It checked no replay of events.
