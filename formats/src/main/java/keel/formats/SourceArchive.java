@@ -79,7 +79,10 @@ final class SourceArchive {
             throw new ZipException(entry.getName() + " does not match its checksum");
           }
         }
-        files.add(file);
+        // macOS stores the metadata of NAME as ._NAME, which must not compete for the main file.
+        if (!getName(file).startsWith("._")) {
+          files.add(file);
+        }
       }
     } catch (ZipException | EOFException | IllegalArgumentException e) {
       throw new ImportException(
@@ -108,6 +111,14 @@ final class SourceArchive {
         for (Path candidate : candidates) {
           String content = Files.readString(candidate, ISO_8859_1);
           roots.removeIf(other -> !other.equals(candidate) && namesFile(content, other));
+        }
+        if (roots.size() > 1) {
+          for (Path file : files) {
+            if (getName(file).matches("(?is).*\\.ent")) {
+              String declarations = Files.readString(file, ISO_8859_1);
+              roots.removeIf(other -> namesFile(declarations, other));
+            }
+          }
         }
       }
       if (roots.size() == 1) {

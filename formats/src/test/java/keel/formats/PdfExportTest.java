@@ -388,6 +388,14 @@ class PdfExportTest {
   }
 
   @Test
+  @ExpectedToFail(symptom = "\\[U\\+232D] 0\\.05, \\[U\\+2316]")
+  void printsGeometricToleranceSymbols() throws IOException {
+    String chapter = "<chapter><title>A</title><para>⌭ 0.05, ⌖ 0.1</para></chapter>";
+
+    assertThat(exportSheets(importBook(chapter)).joinTexts()).contains("⌭", "⌖");
+  }
+
+  @Test
   @ExpectedToFail(value = "The embedded fonts have no Hangul.", symptom = "U\\+D1A0")
   void printsKoreanText() throws IOException {
     String chapter = "<chapter><title>A</title><para>토크</para></chapter>";

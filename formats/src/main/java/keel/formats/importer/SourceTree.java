@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -79,12 +80,33 @@ final class SourceTree {
     }
     file = file.normalize();
     checkInside(file);
+    if (!Files.exists(file)) {
+      file = findEquivalentPath(file);
+    }
     if (!Files.isRegularFile(file)) {
       throw new UnavailableException(
           Files.exists(file) ? "is not a regular file" : "does not exist", false);
     }
     file = file.toRealPath();
     checkInside(file);
+    return file;
+  }
+
+  /**
+   * Returns {@code file} in the Unicode normalization form in which it exists, or else unchanged.
+   * macOS may store "ä" decomposed, and finds a file by either form.
+   */
+  private Path findEquivalentPath(Path file) {
+    for (Normalizer.Form form : List.of(Normalizer.Form.NFD, Normalizer.Form.NFC)) {
+      try {
+        Path candidate = rootDirectory.resolve(Normalizer.normalize(getRelativePath(file), form));
+        if (Files.exists(candidate)) {
+          return candidate;
+        }
+      } catch (InvalidPathException ignored) {
+        // The file system's encoding has no such name.
+      }
+    }
     return file;
   }
 
