@@ -8,6 +8,8 @@ import keel.core.Id;
 import keel.core.history.KnownSides;
 import keel.testing.ExpectedToFail;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A text keeps a bounded part of its past, and shows no version that needs the rest. */
 class TextPruningTest {
@@ -139,6 +141,24 @@ class TextPruningTest {
         .isNotNull()
         .extracting(Conflict.Side::value)
         .isEqualTo("Set it to 155 Nm.");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"it to", "150", "Nm", "Then"})
+  void prunedSideInASplitParagraphWithAMovedPartIsReadFromTheHistory(String tail) {
+    List<Peer> peers = createPeers("Set it to 150 Nm. Then wait");
+    Peer pruner = peers.getFirst();
+    pruner.splitText("p", tail, "q");
+    pruner.moveNode("q", "P", 0);
+    pruner.replaceText(pruner.getText("p").contains("150") ? "p" : "q", "1", "");
+    pruneTombstones(pruner);
+    peers.getLast().replaceText("p", "0", "5");
+    Peer.synchronize(peers);
+
+    assertThat(listSides(pruner)).anyMatch(side -> side.contains("[…]"));
+    assertThat(readWholeSides(pruner))
+        .noneMatch(side -> side.contains("[…]"))
+        .anyMatch(side -> side.contains("155"));
   }
 
   @Test
