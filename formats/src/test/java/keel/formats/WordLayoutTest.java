@@ -25,7 +25,6 @@ class WordLayoutTest {
   @TempDir Path directory;
 
   @Test
-  @ExpectedToFail(symptom = "any elements of: \\[] to match")
   void valueThatLeadingTabsPutInAColumnIsReported() throws IOException {
     ImportedManual manual =
         new WordFixture(directory)
@@ -47,9 +46,9 @@ class WordLayoutTest {
   }
 
   @Test
-  @ExpectedToFail(symptom = "Oiled\\.\" not to be equal")
   void struckFootnoteReferenceDiffersFromAValidOne() throws IOException {
-    assertThat(printFootnote("<w:strike/>")).isNotEqualTo(printFootnote(""));
+    assertThat(printFootnote("<w:strike/>")).containsIgnoringCase("deleted");
+    assertThat(printFootnote("")).doesNotContainIgnoringCase("deleted");
   }
 
   @Test

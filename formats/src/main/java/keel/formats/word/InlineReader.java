@@ -35,6 +35,9 @@ final class InlineReader {
   /** The number of tabs since the last text of the paragraph, or -1 before its first. */
   private int tabCount;
 
+  /** Whether a tab precedes text in this paragraph; the next one's leading tabs then count. */
+  private boolean hasTabColumns;
+
   InlineReader(Conversion conversion, Part part) {
     this.conversion = conversion;
     this.part = part;
@@ -50,7 +53,8 @@ final class InlineReader {
             .findFirst()
             .map(this::findOffset)
             .orElse(0);
-    tabCount = -1;
+    tabCount = hasTabColumns ? 0 : -1;
+    hasTabColumns = false;
     readChildren(paragraph, null);
     if (!hiddenText.toString().isBlank()) {
       conversion.report.addWarning(
@@ -168,6 +172,7 @@ final class InlineReader {
                 "several tabs before %s become one space; check its column"
                     .formatted(ImportReport.quoteText(text)));
           }
+          hasTabColumns |= tabCount > 0;
           tabCount = 0;
         }
         output.addText(text, formats);
@@ -251,6 +256,9 @@ final class InlineReader {
             "footnote",
             content.isEmpty() ? List.of(Block.createElement("para", List.of())) : content);
     footnote.setAttribute("label", label.isEmpty() ? "*" : label);
+    if (isStruck(properties)) {
+      footnote.setAttribute(Format.STRIKETHROUGH.attribute(), Format.STRIKETHROUGH.value());
+    }
     conversion.references.addNoteTarget(output.bookmarks, footnote);
     output.addObject(footnote);
     return hasCustomMark && !label.isEmpty();
@@ -267,12 +275,16 @@ final class InlineReader {
     return conversion.styles.resolveProperties(direct, "rPr", direct.getChild("rStyle").getValue());
   }
 
+  private static boolean isStruck(Styles.Properties properties) {
+    return properties.findProperty("strike").isEnabled()
+        || properties.findProperty("dstrike").isEnabled();
+  }
+
   /** Emphasis that a paragraph's style gives to all its text is layout, and is not listed. */
   private List<Format> listFormats(
       WordElement run, Styles.Properties properties, @Nullable Format hyperlink) {
     List<Format> formats = new ArrayList<>();
-    if (properties.findProperty("strike").isEnabled()
-        || properties.findProperty("dstrike").isEnabled()) {
+    if (isStruck(properties)) {
       formats.add(Format.STRIKETHROUGH);
     }
     Format fieldLink = fields.findLink();
