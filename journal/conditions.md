@@ -95,6 +95,7 @@ A save takes 160 µs (153 before) and the listing after the heal 1.5 s (1.4); wi
   The scope of a redo covers no later join, and a change of a section does not say which of its paragraphs were joined.
 - The undo of a move into a concurrently marked section takes words from the mark that its author had not seen (seed 309211). It withdraws the placement from which `Departures` would read.
 - An undo reopens no conflict in a part that is split off concurrently (seed 302221), since its record is on the first part.
+- A move out of a section that is also deleted, or put under another parent, [misses the mark of its chapter](bugs/departure-from-hull-mark-is-missed.md).
 - The undo of a move out of a concurrently marked section leaves its conflict open. Closing it hid a mark that the node had got meanwhile (seed 105538).
 - A deletion with its undo in a concurrently marked section is a needless conflict (`ConditionReviewTest`). The state does not say whether the marker saw the node before its deletion, or after it.
 

@@ -39,6 +39,9 @@ between concurrent typists. The table says which assertions are restored.
 | `AttributeSplitTest.undoThatMissesALaterPartIsListed` | Stricter | The undo now reaches the part, so the replacement asserts each part's value after an undo, a revert and a redo. The former conflict is still expected exactly, for a concurrent split and for a part that a colleague wrote in or moved. |
 | `ConditionWorkload` | Stricter in four points, **weaker in three** | Stricter: a revert is no excuse, fewer edits count as seeing a word, a `concurrent_condition` excuses only while it is open, and a text conflict only the words of its sides. Weaker: (1) A word may lose a mark to a concurrent move out of the marked node, even if the mover had not seen that word. (2) Any later edit that restores or moves the word, or relabels or marks a node on its path, ends the duty to keep a mark that its author did not see there. An undone edit counts too, so the checker cannot find [a conflict that such an edit closes](bugs/undone-edit-closes-hull-conflict.md). (3) After an ineffective join or move the word may have further conditions; some author must still have chosen each. None was tightened. |
 | `ConditionWorkload`, again | Stricter, with four narrower excuses | A mover must have seen the word; a later edit ends the duty to keep a mark only if it restores the word or reviews a listed conflict; an ineffective join or move must leave the former conditions; an undone edit or an undo reviews nothing; and one author must have seen all conditions of a word together. Excused: a move out of a node that is deleted; other authors' marks on top of an ineffective join or move; the removal of a mark that a listed conflict says the word lacks; and the review of a paragraph whose conflict has the word in a side. |
+| `ConditionWorkload`, that second change † | **Weaker in two points** | The review of a paragraph whose conflict has a word in a side (`reviewsSide`) is a new excuse, and it turns off the rule "unseen condition" for that word. A mover who saw the word is excused, although `docs/merge-rules.md` lists every move out of a concurrently marked node; only scenarios assert that. Neither was tightened. |
+| `FragmentedHistoryTest` † | Same assertions | Its source no longer trims compositions, so it does not cover a source that does. |
+| The simulator's checkers, again † | As strict | Scenarios replace the four seeds of `SimulationTest` that were expected to fail. |
 | `LongRequestTest.textThatKeepsChangingIsStillAnswered` | Stricter | Its assertion stays, after four merges in place of three, and the suspension of remote edits must end. A new case asserts that the event loop does no merge work and answers another request. Both use a mock of the suspension. |
 | `ControlUpgradeTest.peopleCommentsApprovalsAndSignaturesAreKept` | As strict | All audit lines but those of the new type `message` are compared with 0.4.0's as before. Four messages are required; a surplus or repeated one would pass. |
 | `PeopleTest.peersAgreeAfterRandomGrants…` | As strict | The seeds and assertions are the same. The signer is chosen from the grants that decide the roles, as `Issuer` does; every grant formerly did. |

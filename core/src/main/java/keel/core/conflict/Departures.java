@@ -12,6 +12,7 @@ import keel.core.state.EntryKind;
 import keel.core.state.KeyRange;
 import keel.core.state.Node;
 import keel.core.state.NodeSource;
+import keel.core.state.PackedIds;
 import keel.core.tree.Candidates;
 import keel.core.tree.Joins;
 
@@ -75,7 +76,8 @@ public final class Departures {
           if ((sourcePath.node.id == parentId || !change.record().coversId(parentId))
               && !path.hasConditionsOf(change.path())
               && path.changes.stream().noneMatch(other -> isReview(other, change, path, move))
-              && hasSeenPosition(nodes, change, sourcePath, moved, former)) {
+              && hasSeenPosition(nodes, change, sourcePath, moved, former)
+              && hasUnseenDeparture(nodes, change.record(), moved, move)) {
             missed.add(change);
           }
         }
@@ -91,24 +93,75 @@ public final class Departures {
         && (other.path().depth < path.depth || record.coversRecord(missed.record()));
   }
 
-  /** A move leaves a crossing in its source, which a later change there covers. */
   private static boolean hasSeenPosition(
       NodeSource nodes, Change change, ConditionPath parent, Node moved, Entry.Placement former) {
     for (ConditionPath step = parent;
         step != null && step.depth > change.path().depth;
         step = step.parent) {
-      if (!Arrival.ofPosition(nodes, step.node).isCoveredBy(change.record())) {
+      if (!Arrival.ofPosition(nodes, step.node).isCoveredBy(change.record())
+          && (hasLaterChange(parent, change) || !isReordered(nodes, step.node, change.record()))) {
         return false;
       }
     }
-    boolean isInherited = moved.isPart() && former.kind() == EntryKind.INITIAL;
-    return change
-            .record()
-            .coversId(isInherited ? moved.getFamily(moved.getSplitKind()) : former.id())
-        && nodes.getNode(former.family()).<Entry.Crossing>getList(EntryKind.CROSSING).stream()
-            .filter(each -> each.node() == moved.id)
+    return change.record().coversId(getPositionId(moved, former));
+  }
+
+  /** A restore or paste writes a change, and {@code change} did not cover the deleted subtree. */
+  private static boolean hasLaterChange(ConditionPath path, Change change) {
+    return path.changes.stream()
+        .anyMatch(
+            other ->
+                other.path().depth > change.path().depth
+                    && other.record().coversRecord(change.record()));
+  }
+
+  /** Returns whether {@code node} has only moved within its parent since {@code change} saw it. */
+  private static boolean isReordered(NodeSource nodes, Node node, ConditionRecord change) {
+    if (!Arrival.ofPosition(nodes, node).ids().longStream().skip(1).allMatch(change::coversId)) {
+      return false;
+    }
+    Node family = nodes.getNode(node.placement.family());
+    long parentId = findOwnerId(nodes, family, node.placement);
+    for (Entry.Placement placement = node.placement; placement.kind() != EntryKind.INITIAL; ) {
+      placement = Candidates.getNext(node, placement);
+      if (placement.family() != family.id || findOwnerId(nodes, family, placement) != parentId) {
+        return false;
+      }
+      if (change.coversId(getPositionId(node, placement))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static long getPositionId(Node node, Entry.Placement placement) {
+    return node.isPart() && placement.kind() == EntryKind.INITIAL
+        ? node.getFamily(node.getSplitKind())
+        : placement.id();
+  }
+
+  /** A move leaves a crossing in its source, which a later change there covers. */
+  private static boolean hasUnseenDeparture(
+      NodeSource nodes, ConditionRecord change, Node moved, Move move) {
+    List<Entry.Crossing> departures =
+        nodes.getNode(move.source.family()).<Entry.Crossing>getList(EntryKind.CROSSING).stream()
             .filter(Departures::isDeparture)
-            .anyMatch(each -> !change.record().coversId(each.id()));
+            .toList();
+    List<Entry.Crossing> own = departures.stream().filter(each -> each.node() == moved.id).toList();
+    if (!own.isEmpty() || departures.size() < Entry.Crossing.MAX_DEPARTURE_COUNT) {
+      return own.stream().anyMatch(each -> !change.coversId(each.id()));
+    }
+    // The removed departure had the id before that of its move.
+    long removedId = move.id - 1;
+    return !change.coversId(removedId)
+        && departures.stream().anyMatch(each -> representsDeparture(each, removedId));
+  }
+
+  private static boolean representsDeparture(Entry.Crossing later, long removedId) {
+    return later.cause() == Entry.Crossing.Cause.DEPARTURE
+        && later.placementId() != PackedIds.NONE
+        && later.placementId() <= removedId
+        && removedId < later.id();
   }
 
   /** A part that has not moved itself has left with the node from which it was split. */

@@ -294,7 +294,8 @@ public sealed interface Entry {
    * without passing any content that its author saw. Whatever someone else has there changes sides.
    *
    * @param parent the member that {@code node} has entered or left at its end, or none
-   * @param placementId the placement that {@code parent} had
+   * @param placementId the placement that {@code parent} had; for a departure, none or the first of
+   *     the earlier departures of its site that it represents once they are removed
    * @param generation above that of each crossing of {@code node} in this family that its author
    *     saw
    */
@@ -307,6 +308,9 @@ public sealed interface Entry {
       Cause cause,
       KeyRange range)
       implements Entry {
+    /** A family names the children of this many latest moves. */
+    public static final int MAX_DEPARTURE_COUNT = 16;
+
     /** The order is stored. */
     public enum Cause {
       BACKWARD_MOVE,

@@ -268,7 +268,7 @@ final class Peer {
     return Document.open(store, deviceId, () -> site << 1);
   }
 
-  private Position getPosition(String parent, int index) {
+  Position getPosition(String parent, int index) {
     return index == 0
         ? Position.FIRST
         : new Position.After(document.getChildren(getId(parent)).get(index - 1));

@@ -26,22 +26,20 @@ public record SeenTree(EditContext edit) {
 
   private static final int[] MAX_KEY = {Integer.MAX_VALUE, 0, 1};
 
-  /** A family names the children of this many latest moves. */
-  private static final int MAX_DEPARTURE_COUNT = 16;
-
   /**
-   * Call it before a move of {@code node} that has no crossing, so that a delayed request finds it.
+   * Call it before a move of {@code node} that has no crossing, so that a delayed request finds it,
+   * and a later hull mark covers it. A paste moves a deleted node.
    */
   public void recordDeparture(Node node) {
-    if (!node.state.isVisible()) {
+    if (!node.state.isVisible() && edit.nodes.findVisibleNode(node.placement.family()) == null) {
       return;
     }
     Node family = edit.nodes.getNode(node.placement.family());
     List<Entry.Crossing> earlier = listDepartures(family);
     List<Entry.Crossing> outdated =
-        earlier.subList(0, Math.max(0, earlier.size() + 1 - MAX_DEPARTURE_COUNT));
+        earlier.subList(0, Math.max(0, earlier.size() + 1 - Entry.Crossing.MAX_DEPARTURE_COUNT));
     if (outdated.stream().anyMatch(each -> edit.isNew(each.id()))) {
-      return; // The record of the first node of a long run stays.
+      outdated = List.of(earlier.getLast()); // The record of the first node of a long run stays.
     }
     outdated.forEach(each -> edit.removeEntry(family.id, each.id()));
     edit.insertEntry(
@@ -50,10 +48,19 @@ public record SeenTree(EditContext edit) {
             edit.createId(),
             node.id,
             PackedIds.NONE,
-            PackedIds.NONE,
+            findFirstOwnDeparture(earlier),
             earlier.isEmpty() ? 0 : earlier.getLast().generation() + 1,
             Entry.Crossing.Cause.DEPARTURE,
             new KeyRange(null, null)));
+  }
+
+  /** Returns the id from which the family has always had a departure of this site, or none. */
+  private long findFirstOwnDeparture(List<Entry.Crossing> departures) {
+    return departures.stream()
+        .filter(each -> edit.isOwnSite(each.id()))
+        .mapToLong(each -> each.placementId() == PackedIds.NONE ? each.id() : each.placementId())
+        .min()
+        .orElse(PackedIds.NONE);
   }
 
   /** Returns those that {@code family} still names, oldest first. */
@@ -192,7 +199,7 @@ public record SeenTree(EditContext edit) {
       }
     }
     if (listDepartures(family).stream().filter(each -> !edit.hasSeen(each.id())).count()
-        >= MAX_DEPARTURE_COUNT) {
+        >= Entry.Crossing.MAX_DEPARTURE_COUNT) {
       candidates.addAll(edit.baseVersion.listDepartedChildren(family));
     }
     return candidates.stream()

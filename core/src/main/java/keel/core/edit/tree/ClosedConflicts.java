@@ -187,6 +187,9 @@ public final class ClosedConflicts {
     for (Node departed : Departures.listDepartedNodes(before, parent)) {
       Summary summary = findSummary(before, departed.id, false);
       Node source = findShownHost(edit.nodes, parent.id);
+      if (source == null && !root.state.isVisible()) { // The marks above a deletion remain.
+        source = findShownHost(edit.nodes, edit.nodes.getOwner(root.placement).id);
+      }
       ConditionPath sourcePath =
           source == null ? null : ConditionRecorder.findPath(edit.nodes, source);
       ConditionPath nodePath =
