@@ -136,10 +136,8 @@ class WarningsTest {
     assertThat(WordFixture.printManual(manual)).doesNotContainPattern("(?i)caution.*caution");
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void docBookContentKeepsItsBoxAndStatedNumberInAnotherVocabulary(boolean isDita)
-      throws Exception {
+  /** Adds a DocBook {@code chapter} to a DITA or S1000D manual, and imports its XML export. */
+  private Document reimportChapter(boolean isDita, String chapter) throws Exception {
     Document document =
         isDita
             ? SourceFixture.importSources(
@@ -153,19 +151,61 @@ class WarningsTest {
                 "module.xml",
                 XmlFixture.formatModule(
                     "520", "001", "<description><para>One.</para></description>"));
-    SourceFixture.addSources(
-        document,
-        directory,
-        "book.xml",
-        SourceFixture.formatBook(
+    SourceFixture.addSources(document, directory, "book.xml", SourceFixture.formatBook(chapter));
+    return XmlFixture.importDocument(
+        Files.write(
+            directory.resolve("copy.xml"), XmlFixture.exportBytes(document, ExportFormat.XML)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "false, danger, Warning DANGER",
+    "false, Gefahr, Warning DANGER",
+    "false, warning, Warning",
+    "false, caution, Caution",
+    "false, notice, Caution NOTICE",
+    "true, danger, Warning DANGER",
+    "true, warning, Warning",
+    "true, caution, Caution",
+    "true, important, Note IMPORTANT"
+  })
+  void boxKeepsItsLevelInAnotherVocabulary(boolean isDita, String level, String expectedHeading)
+      throws Exception {
+    String chapter =
+        """
+        <chapter><title>Bilge</title><para>First.</para><sidebar role='%1$s'><para>Live.</para></sidebar>
+        <blockquote role='%1$s'><para>Hot.</para></blockquote></chapter>"""
+            .formatted(level);
+
+    assertThat(SourceFixture.printText(reimportChapter(isDita, chapter)))
+        .contains("First. %1$s Live. %1$s Hot.".formatted(expectedHeading));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, First. DANGER Live., DANGER Tighten.", "true, First. Live., Tighten."})
+  void levelThatNoAttributeKeepsIsWrittenOnce(
+      boolean isDita, String expectedParagraphs, String expectedStep) throws Exception {
+    String chapter =
+        """
+        <chapter><title>Bilge</title><para>First.</para><para role='danger'>Live.</para>
+        <para role='danger'>DANGER: Hot.</para><note role='danger'><para>Deep.</para></note>
+        <procedure><step role='danger'><para>Tighten.</para></step></procedure></chapter>""";
+
+    assertThat(SourceFixture.printText(reimportChapter(isDita, chapter)))
+        .contains(expectedParagraphs + " DANGER: Hot. Note DANGER Deep.", expectedStep);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void docBookContentKeepsItsBoxAndStatedNumberInAnotherVocabulary(boolean isDita)
+      throws Exception {
+    Document copy =
+        reimportChapter(
+            isDita,
             """
             <chapter><title>Bilge</title><sidebar role='unclassified-box'><para>Never open.</para></sidebar>
             <para>See <xref linkend='dry'/></para><procedure><step><para>Tighten.</para></step></procedure>
-            <table xml:id='dry' label='7'><title>Dry</title><tgroup cols='1'><tbody><row><entry>20</entry></row></tbody></tgroup></table></chapter>"""));
-    Document copy =
-        XmlFixture.importDocument(
-            Files.write(
-                directory.resolve("copy.xml"), XmlFixture.exportBytes(document, ExportFormat.XML)));
+            <table xml:id='dry' label='7'><title>Dry</title><tgroup cols='1'><tbody><row><entry>20</entry></row></tbody></tgroup></table></chapter>""");
 
     assertThat(SourceFixture.printText(copy))
         .containsPattern("See (Table \\S+), .* \\1 Dry \\[Table 7 in the manual]");

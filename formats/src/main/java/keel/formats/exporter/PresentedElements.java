@@ -2,6 +2,7 @@ package keel.formats.exporter;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -22,6 +23,7 @@ import keel.formats.xml.InlineContent;
 import keel.formats.xml.PictureReferences;
 import keel.formats.xml.Reserved;
 import keel.formats.xml.Resources;
+import keel.formats.xml.SignalWords;
 import keel.formats.xml.TextRun;
 import keel.formats.xml.Titles;
 import keel.formats.xml.Translator;
@@ -78,18 +80,40 @@ final class PresentedElements {
       case ENTRY -> "entry";
       case ROWS -> type;
       case HIDDEN -> node.attributes().containsKey(Reserved.LABEL) ? Titles.DEFAULT_NAME : type;
-      case OTHER -> presenter.warnings.findLevelAttribute(node) == null ? null : selectBoxName();
+      case OTHER ->
+          presenter.warnings.findLevelAttribute(node) == null ? null : selectBoxName(node);
       case COMMENT -> null;
     };
   }
 
   /** S1000D has no attribute that makes a note count as a warning. */
-  private String selectBoxName() {
-    return switch (index.vocabulary) {
-      case S1000D -> "caution";
-      case DITA -> "note";
-      default -> "sidebar";
+  private String selectBoxName(NodeView box) {
+    if (index.vocabulary != Vocabulary.S1000D && index.vocabulary != Vocabulary.DITA) {
+      return "sidebar";
+    }
+    return switch (presenter.warnings.findAttributeLevel(box)) {
+      case "danger", "warning" -> "warning";
+      case "caution" -> "caution";
+      default -> index.vocabulary == Vocabulary.S1000D ? "caution" : "note";
     };
+  }
+
+  /**
+   * Returns the signal word for the level attribute of {@code node}, if the element {@code name}
+   * would lose that level or state another. Otherwise returns "".
+   */
+  private String selectSignalWord(NodeView node, Presentation presentation, @Nullable String name) {
+    if (name == null
+        || (index.vocabulary != Vocabulary.S1000D && !Role.fromType(name).isAdmonition())) {
+      return "";
+    }
+    String level = presenter.warnings.findAttributeLevel(node);
+    return level.isEmpty()
+            || level.equals(name)
+            || level.equals(SignalWords.findWordLevel(presentation.heading()))
+            || presenter.warnings.statesLevel(node, level)
+        ? ""
+        : level.toUpperCase(Locale.ROOT);
   }
 
   /** Gives {@code element} the attribute by which {@code node} is a warning, if there is one. */
@@ -123,6 +147,10 @@ final class PresentedElements {
     }
     if (!presentation.heading().isEmpty() && !presentation.heading().equalsIgnoreCase(name)) {
       nodes.add(createBoldParagraph(List.of(XmlNode.createText(presentation.heading())), scope));
+    }
+    String signalWord = selectSignalWord(node, presentation, name);
+    if (!signalWord.isEmpty()) {
+      nodes.add(createBoldParagraph(List.of(XmlNode.createText(signalWord)), scope));
     }
     nodes.addAll(createNotices(presentation.notices(), scope));
     return nodes;

@@ -180,6 +180,21 @@ public final class Warnings {
         : null;
   }
 
+  /** Returns the {@link SignalWords} level that an attribute gives {@code node}, or "". */
+  public String findAttributeLevel(NodeView node) {
+    String value =
+        Role.fromType(node.type()).isAdmonition()
+            ? findLevelValue(node.attributes())
+            : findLevelAttribute(node);
+    return value == null ? "" : SignalWords.findWordLevel(value);
+  }
+
+  /** Returns whether the title or the first text of {@code node} states {@code level}. */
+  public boolean statesLevel(NodeView node, String level) {
+    return SignalWords.findLevel(node.label()).equals(level)
+        || SignalWords.findLevel(readEdgeText(node, /* isLast= */ false)).equals(level);
+  }
+
   private static @Nullable String findLevelValue(Map<String, String> attributes) {
     return attributes.isEmpty()
         ? null
