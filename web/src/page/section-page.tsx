@@ -156,6 +156,7 @@ export class SectionPage implements Page {
       onEdit: (event) => this.handleEdit(event),
       onReset: () => {
         this.session.handleReset();
+        this.clipboard.handleReset();
       },
     });
   }
@@ -199,7 +200,7 @@ export class SectionPage implements Page {
     this.commandGroups.add(group);
     this.showState();
     void this.session.savedEdits.addPendingEdit(group, edit).then(() => {
-      this.editor.history.dropEmptyStep(group);
+      this.editor.history.dropRefusedCommand(group);
       this.showState();
     });
   }
@@ -396,7 +397,7 @@ export class SectionPage implements Page {
       if (saved[0]?.kind === "undo") this.reportCommandUndo(saved[0], !!reply.skipped?.length);
     }
     this.updateSharing();
-    this.clipboard.handleRead(session.model, saved, reply?.edit);
+    this.clipboard.handleRead(session.model, saved, reply);
     if (this.followedSection === session.model.section) this.followedSection = null;
     this.settleCaret(saved[0]?.kind === "undo");
     this.warningList.showWarnings(session.inheritedWarnings);

@@ -66,6 +66,40 @@ for (const [actions, isMoved] of [
   });
 }
 
+for (const cause of ["a colleague's restore", "a skipped redo"]) {
+  test(`a paste copies the cut step that is live after ${cause}`, async ({ openSection }) => {
+    const section = await openSection(PROCEDURE);
+    const { page, peer } = section;
+    const [node, target] = [await peer.findNodeId("Lock"), await peer.findNodeId("Valves")];
+    const submitOperation = (operation: object) =>
+      peer.api.requestJson("POST", "/edits", { body: { author: "Ben", operations: [operation] } });
+    const isRestored = cause === "a colleague's restore";
+    await section.selectText("|Lock", "|Open");
+    const clipboard = await sendClipboardEvent(page, "cut", {});
+    for (const action of isRestored ? ["paste", "undo"] : ["undo"]) {
+      await waitUntilSaved(page);
+      await ACTIONS[action]!(page, clipboard);
+    }
+    await waitUntilSaved(page);
+    if (isRestored) await submitOperation({ op: "restore", node });
+    await submitOperation({ op: "text", node, offset: 4, delete: 0, insert: " it" });
+    await expectTexts(page, ["Stop", "Lock it", "Open"]);
+    if (!isRestored) {
+      await page.keyboard.press("Control+y");
+      await expect(page.getByTestId("notices")).toContainText("left as it is");
+    }
+    await getRow(page, "1.2 Valves").click();
+    await expectTexts(page, ["Close the valve."]);
+    await section.selectText("Close the valve.|");
+
+    await sendClipboardEvent(page, "paste", clipboard);
+
+    await expectTexts(page, ["Close the valve.", "Lock"]);
+    expect(await describeExport(peer, target)).toContain(" step:Lock");
+    await section.expectExport("procedure:", " step:Stop", " step:Lock it", " step:Open");
+  });
+}
+
 for (const firstSender of ["cutting", "pasting"]) {
   test(`another tab pastes an unsaved step, and the ${firstSender} tab saves first`, async ({
     openSection,

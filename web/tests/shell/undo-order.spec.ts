@@ -144,6 +144,23 @@ test("a refused command is no step to undo", async ({ openSection }) => {
   await section.expectExport("para:Drain");
 });
 
+test("a refused command keeps the step to redo", async ({ openSection }) => {
+  const section = await openSection(createParagraph("Drain"));
+  const { page } = section;
+  await appendText(section, " it");
+  await section.expectExport("para:Drain it");
+  await page.keyboard.press("Control+z");
+  await section.expectExport("para:Drain");
+  const json = { code: "bad_request", message: "it was refused" };
+  await page.route(EDITS_URL, (route) => route.fulfill({ status: 400, json }), { times: 1 });
+  await runRowCommand(page, "Move down");
+  await expect(page.getByTestId("notices")).toContainText("was refused");
+
+  await page.locator(".ProseMirror").press("Control+y");
+
+  await section.expectExport("para:Drain it");
+});
+
 test("Ctrl+Z in a field changes only that field", async ({ openSection }) => {
   const section = await openSection(createParagraph("Drain"));
   const { page } = section;

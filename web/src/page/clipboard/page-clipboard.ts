@@ -1,6 +1,6 @@
 /** Connects the browser's clipboard to the commands, and remembers the latest cut. */
 import { createRandomKey } from "../../api/client";
-import type { EditEvent, NodeId } from "../../api/types";
+import type { EditEvent, EditReply, NodeId } from "../../api/types";
 import {
   getStoredId,
   isOnPage,
@@ -48,6 +48,12 @@ interface CutRecord {
   groups: Set<string>;
   /** Whether the latest of those has undone the paste or redone the cut. */
   isDeletedAgain: boolean;
+  /** The group of that undo or redo, until the peer has saved it. */
+  unsavedGroup?: string;
+  /** The saved edits of `groups`. */
+  ownEdits: Set<string>;
+  /** The edits that have made a cut node live. An own edit's event can precede its reply. */
+  restoringEdits: Set<string>;
 }
 
 const UNSAVED_CUT_MESSAGE =
@@ -78,12 +84,16 @@ export class PageClipboard {
   }
 
   /** An undo, or anyone's restore, ends the cut. */
-  handleEdit({ changes }: EditEvent): void {
-    const { cut } = this;
-    const isRestored =
-      cut &&
-      changes.some(({ op, node }) => op === "insert" && cut.deleted.some(({ id }) => id === node));
-    if (isRestored) this.setCut(null);
+  handleEdit({ edit, changes }: EditEvent): void {
+    const isRestored = ({ deleted }: Cut) =>
+      changes.some(({ op, node }) => op === "insert" && deleted.some(({ id }) => id === node));
+    if (this.cut && isRestored(this.cut)) this.setCut(null);
+    if (this.record && isRestored(this.record.cut)) this.record.restoringEdits.add(edit);
+  }
+
+  /** A restore may be among the missed events. */
+  handleReset(): void {
+    if (this.record?.isDeletedAgain) this.record = null;
   }
 
   /** The undo of a cut that was never sent has no event. */
@@ -102,13 +112,21 @@ export class PageClipboard {
     if (!record || (actionGroup !== record.cutGroup && actionGroup !== record.pasteGroup)) return;
     record.isDeletedAgain = direction === (actionGroup === record.cutGroup ? "redo" : "undo");
     record.groups.add(group);
+    record.unsavedGroup = this.isQueued(group) ? group : undefined;
   }
 
-  /** The event of an undo is lost if the event stream has not yet reconnected. `saved` became `edit`. */
-  handleRead(model: PageModel, saved: readonly Intent[], edit: string | undefined): void {
+  private isQueued(group: string): boolean {
+    return this.session.queue.intents.some((intent) => intent.group === group);
+  }
+
+  /** The event of an undo is lost if the event stream has not yet reconnected. `reply` answers `saved`. */
+  handleRead(model: PageModel, saved: readonly Intent[], reply: EditReply | null): void {
     const { record } = this;
-    if (edit && record?.cut.baseVersion && record.groups.has(saved[0]!.group)) {
-      record.cut.baseVersion = mergeVersions([record.cut.baseVersion, `+${edit}`]);
+    if (reply && record?.groups.has(saved[0]!.group)) {
+      record.cut.baseVersion &&= mergeVersions([record.cut.baseVersion, `+${reply.edit}`]);
+      record.ownEdits.add(reply.edit);
+      if (record.unsavedGroup === saved[0]!.group) record.unsavedGroup = undefined;
+      if (reply.skipped?.length) this.record = null;
     }
     if (saved[0]?.kind === "undo") this.omitRemainingIds(model);
     const isRestored = ({ id }: PageNode) => isOnPage(model, id);
@@ -191,10 +209,16 @@ export class PageClipboard {
     });
   }
 
-  /** Makes the cut `key` the latest again if an undo or redo has deleted its nodes again. */
+  /**
+   * Makes the cut `key` the latest again if an undo or redo has deleted its nodes again, and only
+   * this tab's own paste, undo or redo has ever restored them.
+   */
   private resumeCut(key: string): boolean {
     const { record } = this;
     if (record?.cut.key !== key || !record.isDeletedAgain) return false;
+    const isRefused = record.unsavedGroup !== undefined && !this.isQueued(record.unsavedGroup);
+    if (isRefused || [...record.restoringEdits].some((edit) => !record.ownEdits.has(edit)))
+      return false;
     this.setCut(structuredClone(record.cut));
     return true;
   }
@@ -205,6 +229,8 @@ export class PageClipboard {
     if (cut.deleted.length === 0 || group === undefined) return;
     const previous = this.record?.cut.key === cut.key ? this.record : undefined;
     this.record = {
+      ownEdits: new Set(),
+      restoringEdits: new Set(),
       ...previous,
       [action]: group,
       cut: structuredClone(cut),
