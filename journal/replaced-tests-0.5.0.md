@@ -49,3 +49,7 @@ between concurrent typists. The table says which assertions are restored.
 
 `CompositionTest.noEditsAreSentBetweenCompositions` became **weaker** with 24 laptops: its compositions are bundled, so it passes without the rule that it names. An independent tester (a model) showed that by a mutation.
 `noEditsAreSentBetweenLargeCompositions` has compositions of over 192 KB, and fails under that mutation.
+
+Independent testers (models) read the last changes. The simulator's `LocalEditChecker` is **weaker** in two points. An undo may remove a node that it returns to a parent under which an earlier edit had deleted it;
+it checks neither for the cycle that explains this nor that the deletion still holds, but such a removal excuses nothing in the global check of P6. And the undo of any edit of a hidden, undone part may remove that part, as that of a move into it could.
+`random-typists` seed 367 is strict again but **weaker in reach**: its deferred edits never become due. `SlotPropertiesTest`, `MarkAgainstJoinTest`, `ChangeDescriptionApiTest` and `WarningAndHullPropertiesTest` are stricter, and `SentenceMergeTest` is as strict.
