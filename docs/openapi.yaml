@@ -235,6 +235,7 @@ paths:
         `fields` defaults to label, text and attributes. The text includes its marks, and the location also restores a
         deleted node. Text that has been joined to the node since is separated again, and parts that were split off are
         joined unless they have been moved away. If nothing differs, the reply is 409 `unchanged`.
+        A node that was moved gets its earlier location even if it has the same neighbours again, so its siblings can return in any order.
       parameters:
         - { $ref: "#/components/parameters/IdempotencyKey" }
         - { $ref: "#/components/parameters/Id" }

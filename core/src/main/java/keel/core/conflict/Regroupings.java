@@ -52,6 +52,19 @@ public final class Regroupings {
   }
 
   /**
+   * Returns whether a move of {@code node} from {@code origin} to {@code target} kept the document
+   * order. A node can also return to the key of such a move from elsewhere, and so pass content.
+   */
+  public static boolean isRegroupingFrom(
+      NodeSource nodes, Node node, Entry.Placement origin, Entry.Placement target) {
+    Node family = nodes.findFetchedNode(origin.family());
+    return family != null
+        && isRegrouping(nodes, node, target)
+        && listCrossings(family, node.id).stream()
+            .anyMatch(crossing -> crossing.startsAt(origin.key()));
+  }
+
+  /**
    * Returns a side for each node that was indented into {@code parent}, or outdented from it, while
    * a concurrent move or undo took {@code parent} elsewhere.
    */

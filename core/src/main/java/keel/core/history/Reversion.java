@@ -1,11 +1,13 @@
 package keel.core.history;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import keel.core.Id;
+import keel.core.NodeState;
 import keel.core.NodeView;
 import keel.core.Operation;
 import keel.core.Position;
@@ -14,6 +16,7 @@ import keel.core.state.Entry;
 import keel.core.state.Node;
 import keel.core.state.NodeSource;
 import keel.core.state.OrderKeys;
+import keel.core.state.PartKeys;
 import keel.core.table.ColumnPins;
 import keel.core.tree.Placements;
 import org.jspecify.annotations.Nullable;
@@ -89,9 +92,20 @@ public final class Reversion {
     Position position = Placements.findPosition(nodes, node, placement);
     if (!parentId.equals(view.parent())
         || !position.equals(Placements.findPosition(nodes, node, node.placement))
+        || needsEarlierKey(placement.key())
         || ((node.hasDeleteMarker() || !node.state.isVisible()) && !earlier.isDeleted())) {
       List<Long> key = OrderKeys.unpackKey(placement.key(), nodes.sites);
       operations.add(new Operation.Move(view.id(), parentId, position, key));
     }
+  }
+
+  /**
+   * A node at its earlier index needs {@code key} too, as its siblings may return later. A key that
+   * is anchored to a split is left out, as a move may replace it and list a conflict.
+   */
+  private boolean needsEarlierKey(int[] key) {
+    return node.state == NodeState.LIVE
+        && !Arrays.equals(key, node.placement.key())
+        && PartKeys.listAnchors(key).isEmpty();
   }
 }

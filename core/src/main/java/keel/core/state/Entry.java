@@ -335,6 +335,10 @@ public sealed interface Entry {
       return EntryKind.CROSSING;
     }
 
+    public boolean startsAt(int[] key) {
+      return Arrays.equals(isForward() ? range.lower() : range.upper(), key);
+    }
+
     public boolean endsAt(int[] key) {
       return Arrays.equals(isForward() ? range.upper() : range.lower(), key);
     }

@@ -17,6 +17,8 @@ import keel.core.history.NodeHistory;
 import keel.core.history.NodeVersion;
 import keel.core.history.Reversion;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Steps that return to earlier positions one by one, in any order, have their earlier order. */
 class ReturnedRunPropertiesTest {
@@ -84,17 +86,112 @@ class ReturnedRunPropertiesTest {
     }
   }
 
+  @Test
+  void stepsMovedWithinOneListReturnInAnyOrder() {
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      Random random = new Random(new Random(seed).nextLong());
+      Peer peer = Scenario.createPeers(TREE, 1).getFirst();
+      String expected = peer.renderTree();
+      int editCount = peer.log.size();
+      List<Id> steps = new ArrayList<>(peer.document.getChildren(peer.getId("P")));
+      for (int count = 0; count < 4; count++) {
+        moveRun(peer, List.of(steps.get(random.nextInt(steps.size()))), "P", random);
+      }
+      Collections.shuffle(steps, random);
+      for (Id step : steps) {
+        if (!planReturn(peer, step, editCount).isEmpty()) {
+          moveBack(peer, step, editCount);
+        }
+        assertThat(planReturn(peer, step, editCount)).as("seed %d", seed).isEmpty();
+      }
+      assertThat(peer.renderTree()).as("seed %d", seed).isEqualTo(expected);
+      assertThat(peer.describeConflicts()).as("seed %d", seed).isEmpty();
+    }
+  }
+
+  @Test
+  void choiceOfAnIndentCanBeUndone() {
+    List<Peer> peers = Scenario.createPeers(TREE, 2);
+    Peer peer = peers.getFirst();
+    long site = moveAfter(peer, "x", "P", "g").site();
+    peers.getLast().relabelNode("M", "Manual");
+    moveAfter(peers.getLast(), "x", "P", "a");
+    Peer.synchronize(peers);
+    String merged = peer.renderTree();
+    Conflict conflict = peer.document.listConflicts().getFirst();
+    int sideIndex = conflict.sides().getFirst().entry().site() == site ? 0 : 1;
+    Id choice = peer.apply(new Operation.Resolve(conflict.id(), sideIndex));
+    assertThat(peer.renderTree()).isNotEqualTo(merged);
+    peer.undoEdit(choice);
+    assertThat(peer.renderTree()).isEqualTo(merged);
+    assertThat(peer.document.listConflicts()).containsExactly(conflict);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void returnToAnIndentCanBeUndoneAndRedone(boolean isIndentedAgain) {
+    Peer peer = Scenario.createPeers(TREE, 1).getFirst();
+    peer.apply(new Operation.Move(peer.getId("b"), peer.getId("a"), Position.FIRST));
+    String indented = peer.renderTree();
+    int editCount = peer.log.size();
+    moveAfter(peer, "b", "P", "d");
+    if (isIndentedAgain) {
+      peer.apply(new Operation.Move(peer.getId("b"), peer.getId("d"), Position.FIRST));
+    }
+    String moved = peer.renderTree();
+    Id edit = moveBack(peer, peer.getId("b"), editCount);
+    for (String expected : List.of(moved, indented, moved, indented)) {
+      edit = peer.undoEdit(edit);
+      assertThat(peer.renderTree()).isEqualTo(expected);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 6})
+  void undoIsSkippedAfterAColleaguesReturnButNotAfterTheirUndo(int moveCount) {
+    for (boolean isUndone : List.of(false, true)) {
+      List<Peer> peers = Scenario.createPeers(TREE, 2);
+      Peer author = peers.getFirst();
+      Peer colleague = peers.getLast();
+      String original = author.renderTree();
+      Id edit = moveAfter(author, "b", "P", "c");
+      String moved = author.renderTree();
+      Peer.synchronize(peers);
+      int editCount = colleague.log.size();
+      List<Id> moves = new ArrayList<>();
+      for (int index = 0; index < moveCount; index++) {
+        moves.add(moveAfter(colleague, "b", "P", index % 2 == 0 ? "e" : "f"));
+      }
+      if (isUndone) {
+        moves.reversed().forEach(colleague::undoEdit);
+      } else {
+        moveBack(colleague, colleague.getId("b"), editCount);
+      }
+      Peer.synchronize(peers);
+      author.undoEdit(edit);
+      assertThat(author.renderTree()).isEqualTo(isUndone ? original : moved);
+    }
+  }
+
+  private static Id moveAfter(Peer peer, String step, String parent, String sibling) {
+    Position position = new Position.After(peer.getId(sibling));
+    return peer.apply(new Operation.Move(peer.getId(step), peer.getId(parent), position));
+  }
+
   /** Restores the location that {@code step} had after the first {@code editCount} edits. */
-  private static void moveBack(Peer peer, Id step, int editCount) {
+  private static Id moveBack(Peer peer, Id step, int editCount) {
+    return peer.commitEdit(planReturn(peer, step, editCount)).getEdit().getId();
+  }
+
+  private static List<Operation> planReturn(Peer peer, Id step, int editCount) {
     NodeHistory history = peer.document.createSnapshot().startHistory(step);
     List<NodeVersion> versions = new ArrayList<>();
     peer.log.forEach(edit -> versions.add(history.applyEdit(edit)));
     NodeVersion version =
         versions.subList(0, editCount).stream().filter(Objects::nonNull).toList().getLast();
-    peer.commitEdit(
-        history
-            .createReversion(version)
-            .planOperations(EnumSet.of(Reversion.Field.LOCATION), null));
+    return history
+        .createReversion(version)
+        .planOperations(EnumSet.of(Reversion.Field.LOCATION), null);
   }
 
   private static List<Id> pickRun(Peer peer, Random random) {

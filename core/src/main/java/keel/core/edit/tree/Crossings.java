@@ -381,14 +381,19 @@ record Crossings(EditContext edit) {
   }
 
   /**
-   * Returns whether the move of {@code node} to {@code target} kept the document order, and its
-   * undo or redo to {@code destination} would not, as there is content in between now.
+   * Returns whether the move of {@code node} from {@code origin} to {@code target} kept the
+   * document order, and its undo or redo to {@code destination} would not, as there is content in
+   * between now.
    */
   boolean wouldReorder(
-      Node node, int[] arrivalKey, Entry.Placement target, Entry.Placement destination) {
+      Node node,
+      int[] arrivalKey,
+      Entry.Placement origin,
+      Entry.Placement target,
+      Entry.Placement destination) {
     return node.state == NodeState.LIVE
         && !node.placement.hasSamePosition(destination)
-        && Regroupings.isRegrouping(edit.nodes, node, target)
+        && Regroupings.isRegroupingFrom(edit.nodes, node, origin, target)
         && (hasArrivedInOrder(node, arrivalKey) || hasUnrecordedReturn(node, destination))
         && passesContent(node, destination);
   }

@@ -301,9 +301,11 @@ public final class MoveOperations {
     if (node.state != NodeState.LIVE
         || !canReturn(node, move.key(), move.previous())
         || isJoinedSince(nodes.getOwner(move.previous()), node.placement.timestamp())
+        || isMovedBackByOther(node)
         || wouldRevealWrongMove(node)
-        || crossings.wouldReorder(node, move.key(), node.placement, move.previous())
-        || hasContentBetweenRegroupedParts(node)) {
+        || crossings.wouldReorder(
+            node, move.key(), move.previous(), node.placement, move.previous())
+        || hasContentBetweenRegroupedParts(node, move.previous())) {
       return false;
     }
     boolean hides =
@@ -360,12 +362,12 @@ public final class MoveOperations {
   }
 
   /** The parts would return with {@code node}, and so pass that content. */
-  private boolean hasContentBetweenRegroupedParts(Node node) {
+  private boolean hasContentBetweenRegroupedParts(Node node, Entry.Placement origin) {
     List<Node> parts = entries.listAffectedNodes(node, node.placement);
     parts.removeIf(
         part -> part.state != NodeState.LIVE || part.placement.id() != node.placement.id());
     return parts.size() > 1
-        && Regroupings.isRegrouping(nodes, node, node.placement)
+        && Regroupings.isRegroupingFrom(nodes, node, origin, node.placement)
         && parts.stream().skip(1).anyMatch(part -> !parts.contains(keys.findPreviousSibling(part)));
   }
 
@@ -377,7 +379,8 @@ public final class MoveOperations {
             && (node.state == NodeState.LIVE || move.state() != NodeState.LIVE)
             && canReturn(node, key, move.target())
             && !Joins.isJoined(nodes, nodes.getOwner(move.target()))
-            && !crossings.wouldReorder(node, move.key(), move.target(), move.target());
+            && !crossings.wouldReorder(
+                node, move.key(), node.placement.withKey(move.key()), move.target(), move.target());
     if (isRepeatable) {
       crossings.recordReturn(node, move.target(), move.target());
       // A move that was rejected because of the undo applies again, so no candidate is skipped.
@@ -434,6 +437,24 @@ public final class MoveOperations {
     return (node.placement.hasSamePosition(expected)
             || node.placement.hasSamePosition(FormatOneSplits.resolvePlacement(nodes, expected)))
         && !nodes.isAncestorOrSelf(node, nodes.getOwner(earlier));
+  }
+
+  /**
+   * Returns whether another author has returned {@code node} to the key that the undoing author
+   * gave it. An undo is no such return, as it removes the target in between.
+   */
+  private boolean isMovedBackByOther(Node node) {
+    boolean hasOtherPosition = false;
+    for (Entry.Placement target = node.placement;
+        target.kind() == EntryKind.TARGET;
+        target = Candidates.getNext(node, target)) {
+      if (!target.hasSamePosition(node.placement)) {
+        hasOtherPosition = true;
+      } else if (edit.isByUndoingAuthor(target.id())) {
+        return hasOtherPosition && node.placement.supersedes(target.id());
+      }
+    }
+    return false;
   }
 
   /** A node that returned into a joined {@code parent} would separate its text again. */
