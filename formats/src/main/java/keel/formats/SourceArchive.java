@@ -12,6 +12,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.zip.CRC32;
 import java.util.zip.CheckedInputStream;
 import java.util.zip.ZipEntry;
@@ -29,6 +31,17 @@ final class SourceArchive {
   /** The names that a main file may have, in order of preference. */
   private static final List<String> MAIN_FILE_PATTERNS =
       List.of(".*\\.(ditamap|bookmap)", "PM[CE]-.*\\.xml", ".*\\.(xml|dita|docbook|dbk|jsonl)");
+
+  private static final String LITERAL = "(?:\"[^\"]*+\"|'[^']*+')";
+
+  /**
+   * Matches a comment, a processing instruction or an entity declaration. Group 1 is the quoted
+   * system identifier of an external entity.
+   */
+  private static final Pattern DECLARATION =
+      Pattern.compile(
+          "(?s)<!--.*?(?:-->|\\z)|<\\?.*?(?:\\?>|\\z)|<!ENTITY\\s++(?:%\\s++)?\\S++\\s++"
+              + "(?:(?:SYSTEM|PUBLIC\\s++%1$s)\\s++(%1$s)|%1$s)".formatted(LITERAL));
 
   private SourceArchive() {}
 
@@ -115,8 +128,8 @@ final class SourceArchive {
         if (roots.size() > 1) {
           for (Path file : files) {
             if (getName(file).matches("(?is).*\\.ent")) {
-              String declarations = Files.readString(file, ISO_8859_1);
-              roots.removeIf(other -> namesFile(declarations, other));
+              String systemIds = extractSystemIds(Files.readString(file, ISO_8859_1));
+              roots.removeIf(other -> namesFile(systemIds, other));
             }
           }
         }
@@ -135,6 +148,15 @@ final class SourceArchive {
       }
     }
     throw new ImportException(archive + ": the archive has no XML or JSON Lines file");
+  }
+
+  private static String extractSystemIds(String declarations) {
+    return DECLARATION
+        .matcher(declarations)
+        .results()
+        .map(match -> match.group(1))
+        .filter(Objects::nonNull)
+        .collect(Collectors.joining(" "));
   }
 
   private static boolean namesFile(String content, Path file) {

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The entry names and further files that ZIP archives of real directories have. */
 class ArchiveEntriesTest {
@@ -90,6 +91,32 @@ class ArchiveEntriesTest {
         .hasMessageContaining("several main files, such as book.xml and other.xml");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "<!-- Product names for \"b.xml\" -->",
+        "<!--\n<!ENTITY b SYSTEM 'b.xml'>\n-->",
+        "<?note <!ENTITY b SYSTEM 'b.xml'> ?>",
+        "<!ENTITY name 'b.xml'>",
+        "<!ENTITY example \"<!ENTITY b SYSTEM 'b.xml'>\">",
+        "<!ENTITY c PUBLIC 'b.xml' 'c.txt'>"
+      })
+  void fileNameOutsideASystemIdSelectsNoMainFile(String declarations) {
+    assertThatThrownBy(() -> importTwoBooks(declarations))
+        .hasMessageContaining("several main files, such as a.xml and b.xml");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "<!-- Ann's parts of \"a.xml\" --><!ENTITY b SYSTEM \"./b.xml\"><!-- End -->",
+        "<?xml version='1.0' encoding='UTF-8'?><!ENTITY\r\n b PUBLIC \"-//Ann's//EN\"\r\n\t'b.xml'>",
+        "<!ENTITY start '<!--'><!ENTITY % b SYSTEM 'b.xml'>"
+      })
+  void systemIdExcludesAMainFile(String declarations) throws IOException {
+    assertThat(printText(importTwoBooks(declarations))).contains("50 Nm").doesNotContain("25 Nm");
+  }
+
   @Test
   @ExpectedToFail(symptom = "file names that are not UTF-8")
   void unusedEntryWithACodePage437NameIsIgnored() throws IOException {
@@ -128,6 +155,12 @@ class ArchiveEntriesTest {
             formatBook(CHAPTER));
 
     assertThat(printText(document)).contains("50 Nm");
+  }
+
+  private Document importTwoBooks(String declarations) throws IOException {
+    String otherBook = formatBook(CHAPTER.replace("50", "25"));
+    return importEntries(
+        UTF_8, "a.xml", formatBook(CHAPTER), "b.xml", otherBook, "names.ent", declarations);
   }
 
   private Document importEntries(Charset nameCharset, String... namesAndContents)
