@@ -162,10 +162,12 @@ test("keys that are refused one after another are in one notice", async ({
   await page.route("**/api/v1/sign-in", (route) => route.abort());
   await postAsAdministrator(peer, `/people/${ada.person}/grants`, { roles: ["reader"] });
 
-  for (const text of ["14", "5 Nm"]) {
+  for (const text of ["14", "5 "]) {
     await appendText(page, text);
     await waitUntilSaved(page);
   }
+  await page.keyboard.type("Nm");
+  await waitUntilSaved(page);
 
   await expect(page.getByText("Your text:")).toHaveText([/Your text: “145 Nm”/]);
 });
