@@ -9,6 +9,7 @@
 3. After the fix for [small compositions](bugs/small-compositions-overload-1000-peers.md), do repeated heals of 60,000 edits still overload them?
 4. Does the fault run of 150 peers on shared Wi-Fi still pass on the changed code, and how long does a heavy shift of the usual mix take there?
 5. Do the first two runs pass once a restarted peer accepts a bounded number of links?
+6. How long does the heavy shift of 150 peers take on the final code?
 
 ## 1,000 peers: no run has passed
 
