@@ -236,6 +236,24 @@ class SideRangeSeedsTest {
         .isNull();
   }
 
+  @Test
+  @ExpectedToFail(value = "the other deletions are all undone", symptom = "revived token")
+  void erasureSurvivesManyConcurrentDeletionsOfItsCharacter() {
+    assertHistoriesPass(WorkloadType.TRACED_CHARACTERS, ClockMode.LIVE, 7020427);
+  }
+
+  @Test
+  @ExpectedToFail(value = "a conflict of the join is listed", symptom = "revived token")
+  void erasureInAJoinedParagraphSurvivesARejectedJoin() {
+    assertHistoriesPass(WorkloadType.TRACED_WORDS, ClockMode.LIVE, 7009438);
+  }
+
+  @Test
+  @ExpectedToFail(symptom = "visible undo of TYPE")
+  void undoneReplacementOfAnUndoneWordLeavesNoSpace() {
+    assertHistoriesPass(WorkloadType.TRACED_WORDS, ClockMode.LIVE, 7012852);
+  }
+
   private static void assertHistoriesPass(WorkloadType type, ClockMode clockMode, long... seeds) {
     for (long seed : seeds) {
       assertThat(IntentionChecker.checkHistories(type, clockMode, seed, 1).failures()).isEmpty();
