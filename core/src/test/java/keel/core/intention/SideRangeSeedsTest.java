@@ -254,6 +254,31 @@ class SideRangeSeedsTest {
     assertHistoriesPass(WorkloadType.TRACED_WORDS, ClockMode.LIVE, 7012852);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "CONDITIONS, 7004682",
+    "CONDITIONS, 7046333",
+    "TYPED_CONDITIONS, 7004353",
+    "TYPED_CONDITIONS, 7006277",
+    "TYPED_CONDITIONS, 7043084"
+  })
+  @ExpectedToFail(value = "not diagnosed", symptom = "unseen condition")
+  void wordIsUnderNoConditionThatNobodyChoseForIt(WorkloadType type, long seed) {
+    assertHistoriesPass(type, ClockMode.LIVE, seed);
+  }
+
+  @Test
+  @ExpectedToFail(value = "not diagnosed", symptom = "lost condition")
+  void typedWordLosesNoConditionThatNobodyRemoved() {
+    assertHistoriesPass(WorkloadType.TYPED_CONDITIONS, ClockMode.LIVE, 7037147);
+  }
+
+  @Test
+  @ExpectedToFail(value = "not diagnosed", symptom = "conditions after a split or its undo")
+  void splitAndItsUndoKeepTheConditionsOfATypedWord() {
+    assertHistoriesPass(WorkloadType.TYPED_CONDITIONS, ClockMode.LIVE, 7021439);
+  }
+
   private static void assertHistoriesPass(WorkloadType type, ClockMode clockMode, long... seeds) {
     for (long seed : seeds) {
       assertThat(IntentionChecker.checkHistories(type, clockMode, seed, 1).failures()).isEmpty();

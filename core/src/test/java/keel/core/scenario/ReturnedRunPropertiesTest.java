@@ -173,6 +173,27 @@ class ReturnedRunPropertiesTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void undoOfAReturnThatOutdentedAStepPassesNoOtherStep(boolean hasStepBetween) {
+    List<Peer> peers = Scenario.createPeers(TREE, 2);
+    Peer author = peers.getFirst();
+    int editCount = author.log.size();
+    author.apply(new Operation.Move(author.getId("b"), author.getId("a"), Position.FIRST));
+    String indented = author.renderTree();
+    Id edit = moveBack(author, author.getId("b"), editCount);
+    Peer.synchronize(peers);
+    if (hasStepBetween) {
+      moveAfter(peers.getLast(), "d", "P", "a");
+      Peer.synchronize(peers);
+    }
+    String expected = hasStepBetween ? author.renderTree() : indented;
+
+    author.undoEdit(edit);
+
+    assertThat(author.renderTree()).isEqualTo(expected);
+  }
+
   private static Id moveAfter(Peer peer, String step, String parent, String sibling) {
     Position position = new Position.After(peer.getId(sibling));
     return peer.apply(new Operation.Move(peer.getId(step), peer.getId(parent), position));
