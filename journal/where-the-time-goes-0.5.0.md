@@ -61,6 +61,18 @@ and needed up to 25 CPU s for the same edits, probably on slower processors. In 
 which are coded as differences and so cannot be merged as bytes. Parts that divide a backlog by node would save a third of those, and a flat record format more. Neither was built.
 The bytes alone now need 9.6 s, so they must fall too: [6.3 MB](static-composition-codec.md) is the best coding so far, without live edits and markers.
 
+## The final code on 150 peers
+
+`bce30093`, with the same method, on yet other machines. All exports were identical, with every acknowledged edit.
+
+| | Limit | Slowest peer | Median peer | Slowest desk | MB to a laptop | Save: typical; slowest 1% |
+| --- | --- | --- | --- | --- | --- | --- |
+| Heavy shift of keystrokes, one heal | 5.0 s | **24.1 s** | 3.3 s | 5.5 s | 7.7 | 8 ms; 110 ms |
+| Shift, three heals | 1.0 s | **5.5, 4.0, 5.2 s** | 0.8, 0.9, 1.1 s | 1.3 to 1.6 s | 1.1 to 1.4 | 8 ms; 98 ms |
+
+In the heavy shift, half of the laptops had merged everything after 10.3 s, 90% after 13.2 s, and all but one after 15.2 s. The last needed 24.6 s by its trace, and had lost 31% of its busy time to its host.
+Until then a peer used 74% of a core on average. The shares of threads, disk and waiting were not sampled again.
+
 ## 1,000 peers: one of two runs failed
 
 50 machines of 8 cores, with `site-split --schedule START,26,80,3 --bulk-rate 3000`. The first run, below, failed. To see whether the work on speed had caused that,

@@ -279,6 +279,12 @@ class SideRangeSeedsTest {
     assertHistoriesPass(WorkloadType.TYPED_CONDITIONS, ClockMode.LIVE, 7021439);
   }
 
+  @Test
+  @ExpectedToFail(value = "a conflict is listed", symptom = "undo spreads a later value")
+  void undoneColumnDeletionGivesARevivedRowNoLaterValue() {
+    assertHistoriesPass(WorkloadType.TABLES, ClockMode.LIVE, 7027923);
+  }
+
   private static void assertHistoriesPass(WorkloadType type, ClockMode clockMode, long... seeds) {
     for (long seed : seeds) {
       assertThat(IntentionChecker.checkHistories(type, clockMode, seed, 1).failures()).isEmpty();
