@@ -154,6 +154,7 @@ the [docs](../README.md) describe the present product. Notes on single faults ar
 - [What the fixes of 0.5.0 cost, and what they left](costs-of-0.5.0.md)
 - [How the end-to-end benchmark measures](benchmark-method.md)
 - [Fault runs of 0.5.0](fault-runs-0.5.0.md)
+- [The final check of 0.5.0](final-check-0.5.0.md)
 - [Whether a merge rule of format 5 changes an earlier release](release-replay-check.md)
 - [Measuring sites](sites-measurement.md)
 - [A black-box history checker](checker-design.md)

@@ -141,3 +141,23 @@ Against 0.4.0, **the ranges of all heal times overlap.** The bytes and hot parag
 Each new heavy shift took 8 to 37 s longer with its backlog and checks, which was not profiled. The [compiler's higher threshold](jvm-profiles.md) is the suspect for that and for the receiver.
 
 The baseline's heavy shift did not alternate. In one simultaneous probe it healed in 10.3 and 15.0 s, while the new commit had reported no heal at the probe's timeout of 200 s, which included filling the backlog.
+
+### The final code against 0.4.0
+
+The same method, without the killed source and the hot paragraphs. All exports were identical.
+
+| Figure | 0.4.0 | `bce30093` |
+| --- | --- | --- |
+| Heavy shift of keystrokes, s | 4.7, 4.9, 4.1 | 3.6, 3.8, 4.1 |
+| Its MB; peak resident MB | 7.9; 605, 731, 628 | 5.6; 612, 558, 579 |
+| Heavy shift of the usual mix, s | 7.0, 6.2, 7.1 | 6.2, 4.7, 6.4 |
+| Its MB; peak resident MB | 12.6; 910, 825, 769 | 9.2; 630, 547, 668 |
+| Those two scenarios whole, with their backlogs and checks, s | 163, 156, 155; 180, 170, 169 | 181, 178, 190; 214, 204, 219 |
+| One laptop: median and worst of nine, s | 1.00, 1.43 | 0.99, 1.10 |
+| Its save p99, ms; peak resident MB | 129, 96, 87; 373, 337, 361 | 80, 109, 48; 405, 415, 441 |
+| Save p99, ms | 47, 21, 21 | 23, 29, 59 |
+| Visibility p99, ms | 108, 43, 49 | 62, 60, 71 |
+| A receiver's CPU, % | 21, 24, 21 | 23, 26, 29 |
+| Resident MB | 191, 196, 198 | 224, 243, 224 |
+
+The heals are no slower, but **a whole heavy scenario takes 11 to 30% longer in every run,** and resident memory is about 30 MB higher. Neither was profiled.

@@ -285,6 +285,18 @@ class SideRangeSeedsTest {
     assertHistoriesPass(WorkloadType.TABLES, ClockMode.LIVE, 7027923);
   }
 
+  @Test
+  @ExpectedToFail(value = "not diagnosed", symptom = "undo spreads a later value")
+  void undoGivesNoSlotALaterMergedValue() {
+    assertHistoriesPass(WorkloadType.SPANS, ClockMode.LIVE, 7022249);
+  }
+
+  @Test
+  @ExpectedToFail(value = "a conflict is listed", symptom = "undo deletes another author's word")
+  void undoneRowInsertionKeepsAMergedValueThatHasMovedIntoIt() {
+    assertHistoriesPass(WorkloadType.SPANS, ClockMode.LIVE, 7048266);
+  }
+
   private static void assertHistoriesPass(WorkloadType type, ClockMode clockMode, long... seeds) {
     for (long seed : seeds) {
       assertThat(IntentionChecker.checkHistories(type, clockMode, seed, 1).failures()).isEmpty();
