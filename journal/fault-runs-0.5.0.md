@@ -88,5 +88,6 @@ All exports were identical, with every acknowledged edit. With keystrokes, the m
 ## One machine
 
 - `keel-check run --seed 30811 --peers 30 --nodes 100000 --rate 600 --rounds 7` on `f2e1e797` **failed P2:** two of seven heals took 14.9 s, and some exports timed out. No edit of 230,797 was lost or doubled.
-  Other work raised the load average to 200, so the run on an idle machine is still missing. So is one on an aged manual.
-- `keel-simulate --seed 73000000 --seeds 100000` on `4c0fea35`: [four seeds failed](bugs/four-simulator-seeds-fail.md). The slowest convergence took 7.3 s.
+  Other work had raised the load average to 200. It also failed P2 beside other work on `3f73c9e1` (12.8 and 13.6 s, at a load average of 90) and on `c477162d` (12.1 and 10.2 s, at 70), with no loss.
+  Its one run **on an idle machine passed,** on `c477162d`, with 96,875 acknowledged edits. The heals took 1.6 to 2.5 s, but 7.3 s after interrupted joins and 6.5 s after all peers were killed.
+- `keel-simulate --seed 73000000 --seeds 100000` on `4c0fea35`: [four seeds failed](bugs/four-simulator-seeds-fail.md). The slowest convergence took 7.3 s. After their fixes, [100,000 other seeds passed](final-check-0.5.0.md).

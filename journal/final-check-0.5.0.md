@@ -9,7 +9,7 @@ Unless a row says otherwise, the checks ran on `bce30093`, on one machine with a
 | Independent testers' scripts against 0.4.0 | All 164 that failed on it pass, and so do the 263 that passed. The five for aged manuals were not run again; one of them had failed. |
 | Their 100 scripts against builds of 0.5.0, on the last product change | 91 pass, and 8 fail as [known issues](../docs/known-issues.md). The set-up of one, which needs a link to end before the history arrives, failed twice; it had passed on `387ae2fc`. One of the 91 passed only at its second run, after an error in its first. |
 | `bin/keel demo` from a fresh clone | It served the editor. |
-| [Fault runs](fault-runs-0.5.0.md) | 1,000 peers and the aged manual **fail.** |
+| [Fault runs](fault-runs-0.5.0.md) | 30 peers pass on an idle machine, but not on a busy one. 1,000 peers and the aged manual **fail.** |
 
 **The testers have not run dry.** Each of the last eight, all models, found at least two new bugs, 50 in all. 16 of those were regressions of this release's fixes.
 
