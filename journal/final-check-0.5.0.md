@@ -1,13 +1,13 @@
 # The final check of 0.5.0
 
-Unless a row says otherwise, the checks ran on `bce30093`, on one machine with a load average of 30 to 90. One product change followed: [a skipped undo](bugs/reused-key-misleads-undo.md).
+Unless a row says otherwise, the checks ran on `bce30093`, on one machine with a load average of 30 to 90. That is the final product code. A later [change to undo](bugs/reused-key-misleads-undo.md) was withdrawn; `c477162d` still had it.
 
 | Check | Result |
 | --- | --- |
 | Simulator, `--seed 84000000 --seeds 100000` | None failed. The slowest convergence took 6.4 s. |
 | `bin/keel-plant-bugs`, on `396166d0` | All 12 are caught. |
 | Independent testers' scripts against 0.4.0 | All 164 that failed on it pass, and so do the 263 that passed. The five for aged manuals were not run again; one of them had failed. |
-| Their 100 scripts against builds of 0.5.0, on the last product change | 91 pass, and 8 fail as [known issues](../docs/known-issues.md). The set-up of one, which needs a link to end before the history arrives, failed twice; it had passed on `387ae2fc`. One of the 91 passed only at its second run, after an error in its first. |
+| Their 100 scripts against builds of 0.5.0, on `c477162d` | 91 passed, one of them only by the withdrawn change. So 9 fail as [known issues](../docs/known-issues.md). The set-up of one, which needs a link to end before the history arrives, failed twice; it had passed on `387ae2fc`. One of the 91 passed only at its second run, after an error in its first. |
 | `bin/keel demo` from a fresh clone | It served the editor. |
 | [Fault runs](fault-runs-0.5.0.md) | 30 peers pass on an idle machine, but not on a busy one. 1,000 peers and the aged manual **fail.** |
 

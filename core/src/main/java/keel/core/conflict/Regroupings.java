@@ -7,7 +7,6 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import keel.core.Conflict;
 import keel.core.state.Boundaries;
@@ -58,14 +57,11 @@ public final class Regroupings {
    */
   public static boolean isRegroupingFrom(
       NodeSource nodes, Node node, Entry.Placement origin, Entry.Placement target) {
-    return hasCrossing(nodes, node, origin, crossing -> crossing.startsAt(origin.key()))
-        && hasCrossing(nodes, node, target, crossing -> crossing.endsAt(target.key()));
-  }
-
-  private static boolean hasCrossing(
-      NodeSource nodes, Node node, Entry.Placement placement, Predicate<Entry.Crossing> condition) {
-    Node family = nodes.findFetchedNode(placement.family());
-    return family != null && listCrossings(family, node.id).stream().anyMatch(condition);
+    Node family = nodes.findFetchedNode(origin.family());
+    return family != null
+        && isRegrouping(nodes, node, target)
+        && listCrossings(family, node.id).stream()
+            .anyMatch(crossing -> crossing.startsAt(origin.key()));
   }
 
   /**

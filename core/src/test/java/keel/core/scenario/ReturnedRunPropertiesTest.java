@@ -16,6 +16,7 @@ import keel.core.Position;
 import keel.core.history.NodeHistory;
 import keel.core.history.NodeVersion;
 import keel.core.history.Reversion;
+import keel.testing.ExpectedToFail;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -173,9 +174,20 @@ class ReturnedRunPropertiesTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void undoOfAReturnThatOutdentedAStepPassesNoOtherStep(boolean hasStepBetween) {
+  @Test
+  void returnThatOutdentedAStepCanBeUndone() {
+    assertUndoOfOutdentingReturnKeepsOrder(false);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the return does not count as an outdent",
+      symptom = "the tree after the undo")
+  void undoOfAReturnThatOutdentedAStepPassesNoOtherStep() {
+    assertUndoOfOutdentingReturnKeepsOrder(true);
+  }
+
+  private static void assertUndoOfOutdentingReturnKeepsOrder(boolean hasStepBetween) {
     List<Peer> peers = Scenario.createPeers(TREE, 2);
     Peer author = peers.getFirst();
     int editCount = author.log.size();
@@ -191,7 +203,7 @@ class ReturnedRunPropertiesTest {
 
     author.undoEdit(edit);
 
-    assertThat(author.renderTree()).isEqualTo(expected);
+    assertThat(author.renderTree()).as("the tree after the undo").isEqualTo(expected);
   }
 
   private static Id moveAfter(Peer peer, String step, String parent, String sibling) {
